@@ -445,6 +445,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 
 **Found later, or with no number**
 
+- [A backup starves among staged writes](bugs/bug-new-a-backup-starves-among-staged-writes.md)
 - [A backup succeeded, and could not be restored](bugs/bug-new-a-backup-succeeded-and-could-not-be-restored.md)
 - [A backup relied on an earlier one's damaged file](bugs/bug-new-a-backup-trusted-a-damaged-file.md)
 - [A bare FETCH was refused](bugs/bug-new-a-bare-fetch-was-refused.md)
@@ -458,6 +459,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cast in a frame's offset was a syntax error](bugs/bug-new-a-cast-in-a-frames-offset-was-a-syntax-error.md)
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
+- [A check counted a COPY's rows from zero](bugs/bug-new-a-check-counted-a-copys-rows-from-zero.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [A checkpoint read a whole shard from disk at once](bugs/bug-new-a-checkpoint-read-a-whole-shard-from-disk.md)
 - [A cluster waited for `--accept-loss`, though it could have lost nothing](bugs/bug-new-a-cluster-waited-for-a-loss-that-it-had-not-had.md)
@@ -495,6 +497,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A default was read again as another type](bugs/bug-new-a-default-was-read-again-as-another-type.md)
 - [A delete was refused while snapshots filled the disk for a moment](bugs/bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bugs/bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
+- [A delivered outbox kept the disks full](bugs/bug-new-a-delivered-outbox-kept-the-disks-full.md)
 - [A disk passes three times its live size under fast churn](bugs/bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bugs/bug-new-a-disk-quota-is-not-seen.md)
 - [A domain that overrode its parent's default failed its proof](bugs/bug-new-a-domain-that-overrode-a-default-failed-its-proof.md)
@@ -502,11 +505,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A drain went by an old list of nodes](bugs/bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bugs/bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
 - [A DROP took a sink's backlog along](bugs/bug-new-a-drop-took-a-sinks-backlog-along.md)
+- [A dropped column took a domain's sequence](bugs/bug-new-a-dropped-column-took-a-domains-sequence.md)
 - [A dump left out the views that were set aside](bugs/bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A dump of one table left out negative counts](bugs/bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
 - [A duplicate key was seen before it was refused](bugs/bug-new-a-duplicate-key-was-seen-before-it-was-refused.md)
 - [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
+- [A script that failed kept its `DROP SOURCE`](bugs/bug-new-a-failed-script-kept-its-drop-source.md)
 - [A few long rows sized all batches](bugs/bug-new-a-few-long-rows-sized-all-batches.md)
 - [A file that had changed at both ends was loaded whole](bugs/bug-new-a-file-changed-at-both-ends-was-loaded-whole.md)
 - [A file in another partition was passed over](bugs/bug-new-a-file-in-another-partition-was-passed-over.md)
@@ -515,6 +520,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A file of flags was one comment](bugs/bug-new-a-file-of-flags-was-one-comment.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
 - [A file that was sorted anew was doubled](bugs/bug-new-a-file-that-was-sorted-anew-was-doubled.md)
+- [A file was doubled after a column was dropped](bugs/bug-new-a-file-was-doubled-after-a-column-was-dropped.md)
 - [A file was loaded twice](bugs/bug-new-a-file-was-loaded-twice.md)
 - [A file was passed over after its table was emptied](bugs/bug-new-a-file-was-passed-over-after-a-truncate.md)
 - [A file was taken for loaded after its table was restored to before it](bugs/bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
@@ -527,6 +533,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
 - [A frozen node made a dropped source's slot again](bugs/bug-new-a-frozen-node-made-a-dropped-sources-slot.md)
 - [A full node refused an ordinary step of a view](bugs/bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A grant opened a dropped column's history](bugs/bug-new-a-grant-opened-a-dropped-columns-history.md)
 - [A grant was restored on another object with a like name](bugs/bug-new-a-grant-was-restored-on-a-namesake.md)
 - [A password's hash became the password](bugs/bug-new-a-hash-became-the-password.md)
 - [A huge literal made exact numbers lose digits](bugs/bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
@@ -537,6 +544,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A hung disk that seemed to be needed stopped writes](bugs/bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bugs/bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A hung writer kept its lock if its user took another role](bugs/bug-new-a-hung-writer-with-a-role-kept-its-lock.md)
+- [A join had nodes with equal disks shed](bugs/bug-new-a-join-had-nodes-with-equal-disks-shed.md)
+- [A join stops writes while all disks are very slow](bugs/bug-new-a-join-stops-writes-while-all-disks-are-very-slow.md)
 - [A JSON column's default held a whole source up](bugs/bug-new-a-json-default-held-a-whole-source-up.md)
 - [A Kafka position did not say what it was in](bugs/bug-new-a-kafka-position-did-not-say-what-it-was-in.md)
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
@@ -553,6 +562,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A large edit of the catalog broke the links of the tree](bugs/bug-new-a-large-edit-broke-the-links-of-the-tree.md)
 - [A large list lost its nanoseconds](bugs/bug-new-a-large-list-lost-its-nanoseconds.md)
 - [A large row could never cross a slow link](bugs/bug-new-a-large-row-never-crossed-a-slow-link.md)
+- [A later backup was read by older rules](bugs/bug-new-a-later-backup-was-read-by-older-rules.md)
 - [A leader spun on a change of voters that Raft had refused](bugs/bug-new-a-leader-spun-on-a-refused-change.md)
 - [A node said that it led for a moment after its term had ended](bugs/bug-new-a-leader-still-led-after-its-term.md)
 - [A leader that was given fewer copies did not wait for the third voter](bugs/bug-new-a-leader-with-fewer-copies-skipped-the-third-voter.md)
@@ -560,6 +570,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A link outlived its task](bugs/bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
 - [A load kept the time of its first run](bugs/bug-new-a-load-kept-the-time-of-its-first-run.md)
+- [A load was doubled after going back](bugs/bug-new-a-load-was-doubled-after-going-back.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
 - [A load's retractions miss a time that was made up](bugs/bug-new-a-loads-retractions-miss-a-made-up-time.md)
 - [A lock's queue has no deadline](bugs/bug-new-a-locks-queue-has-no-deadline.md)
@@ -571,6 +582,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A lost lock went unnoticed](bugs/bug-new-a-lost-lock-went-unnoticed.md)
 - [A lost temporary sequence's name led to a lasting one](bugs/bug-new-a-lost-temporary-sequences-name-led-to-a-lasting-one.md)
 - [A mean of intervals overflowed](bugs/bug-new-a-mean-of-intervals-overflowed.md)
+- [A mended file was doubled](bugs/bug-new-a-mended-file-was-doubled.md)
 - [A message's keys found the wrong column or row](bugs/bug-new-a-messages-keys-found-the-wrong-column-or-row.md)
 - [A migration left out a lone node's last writes](bugs/bug-new-a-migration-left-out-a-lone-nodes-last-writes.md)
 - [A migration mixed up its tables](bugs/bug-new-a-migration-mixed-up-its-tables.md)
@@ -583,7 +595,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A new label of an enum failed its readers](bugs/bug-new-a-new-label-failed-readers.md)
 - [A new subscriber missed a table that was being replaced](bugs/bug-new-a-new-subscriber-missed-a-table-that-was-being-replaced.md)
 - [A node once ended with nothing in its log](bugs/bug-new-a-node-once-ended-with-nothing-in-its-log.md)
-- [A node that restarts after a large load stays full](bugs/bug-new-a-node-stays-full-after-a-restart.md)
+- [A node that restarted after a large load stayed full](bugs/bug-new-a-node-stays-full-after-a-restart.md)
 - [A node that lags is evicted after nine seconds, and not six](bugs/bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
 - [A node that was both shed and cut off never returned](bugs/bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bugs/bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
@@ -610,6 +622,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Python subscriber that merged fell behind](bugs/bug-new-a-python-subscriber-that-merged-fell-behind.md)
 - [A Python user without a password was the administrator](bugs/bug-new-a-python-user-without-a-password-was-the-administrator.md)
 - [A query with `schema.table.column` does not resume after `SET SCHEMA`](bugs/bug-new-a-qualified-column-does-not-resume-after-set-schema.md)
+- [A query of only a type used a stale catalog](bugs/bug-new-a-query-of-only-a-type-used-a-stale-catalog.md)
 - [A read on a healthy node ended when another node stopped](bugs/bug-new-a-read-ended-when-another-node-stopped.md)
 - [A read missed a table that was being replaced](bugs/bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bugs/bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
@@ -623,6 +636,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A repeated key hid the next one in an aggregate's order](bugs/bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
 - [A request over HTTP failed, and committed](bugs/bug-new-a-request-over-http-failed-and-committed.md)
 - [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
+- [A restart ahead set a sequence back](bugs/bug-new-a-restart-ahead-set-a-sequence-back.md)
 - [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore lost track of its progress](bugs/bug-new-a-restore-lost-track-of-its-progress.md)
@@ -633,6 +647,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A restored source forgot its fingerprint](bugs/bug-new-a-restored-source-forgot-its-fingerprint.md)
 - [A resumed star took in new columns](bugs/bug-new-a-resumed-star-took-in-new-columns.md)
 - [A retired view failed its subscribers](bugs/bug-new-a-retired-view-failed-its-subscribers.md)
+- [A retraction got a default that had changed](bugs/bug-new-a-retraction-got-a-changed-default.md)
 - [A retraction was given a made-up key](bugs/bug-new-a-retraction-was-given-a-made-up-key.md)
 - [A retried write forgot its script's draws](bugs/bug-new-a-retried-write-forgot-its-scripts-draws.md)
 - [A rewrite hid conflicts](bugs/bug-new-a-rewrite-hid-conflicts.md)
@@ -647,6 +662,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
 - [A running source reloads for two harmless migrations](bugs/bug-new-a-running-source-reloads-for-two-harmless-migrations.md)
+- [A sample of short columns held their long neighbours](bugs/bug-new-a-sample-of-short-columns-held-their-long-neighbours.md)
 - [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A scan of huge rows was refused](bugs/bug-new-a-scan-of-huge-rows-was-refused.md)
@@ -654,17 +670,19 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A session misread its own sequences](bugs/bug-new-a-session-misread-its-own-sequences.md)
 - [A shared filter kept a new label out](bugs/bug-new-a-shared-filter-kept-a-label-out.md)
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
-- [A short lack of memory empties a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
+- [A short lack of memory emptied a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
 - [A sink resumed by the word of a deposed leader](bugs/bug-new-a-sink-believed-a-deposed-leader.md)
+- [A sink came to need PostgreSQL 13](bugs/bug-new-a-sink-came-to-need-postgresql-13.md)
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
 - [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
+- [A sink cut JSON into a date](bugs/bug-new-a-sink-cut-json-into-a-date.md)
 - [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
 - [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
-- [A sink goes on after an unclean election has cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
+- [A sink went on after an unclean election had cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
-- [A sink waits without need](bugs/bug-new-a-sink-waits-without-need.md)
+- [A sink waited without need](bugs/bug-new-a-sink-waits-without-need.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
 - [A sink's second connection waited for its first](bugs/bug-new-a-sinks-second-connection-waited-for-its-first.md)
@@ -687,6 +705,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A source's buffers were bounded by counts](bugs/bug-new-a-sources-buffers-were-bounded-by-counts.md)
 - [A source's new column showed before its values](bugs/bug-new-a-sources-new-column-showed-before-its-values.md)
 - [A source's rows expired in UTC](bugs/bug-new-a-sources-rows-expired-in-utc.md)
+- [A source's table took constraints that are not enforced](bugs/bug-new-a-sources-table-took-unenforced-constraints.md)
 - [A source's types differed from the upstream's](bugs/bug-new-a-sources-types-differed-from-the-upstreams.md)
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A staged write left no room for its rollback](bugs/bug-new-a-staged-write-left-no-room-for-its-rollback.md)
@@ -696,9 +715,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subquery's items were joined back by their document](bugs/bug-new-a-subquerys-items-were-joined-back-by-their-document.md)
+- [A subquery's `setval` ran after an `OR` was decided](bugs/bug-new-a-subquerys-setval-ran-after-or.md)
 - [A subscriber that fell behind among many nodes never caught up](bugs/bug-new-a-subscriber-among-many-nodes-never-caught-up.md)
 - [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)
 - [A subscriber resumed into another relation](bugs/bug-new-a-subscriber-resumed-into-another-relation.md)
+- [A subscriber resumed with wider rows after a rename](bugs/bug-new-a-subscriber-resumed-with-wider-rows-after-a-rename.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
 - [A subscriber was taken for an unanswered statement](bugs/bug-new-a-subscriber-was-taken-for-an-unanswered-statement.md)
 - [A subscription outran its rights](bugs/bug-new-a-subscription-outran-its-rights.md)
@@ -708,13 +729,17 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A table's time zone missed some of its expressions](bugs/bug-new-a-tables-zone-missed-some-expressions.md)
 - [A takeover on full disks empties views](bugs/bug-new-a-takeover-on-full-disks-empties-views.md)
 - [A temporary table was open to other sessions](bugs/bug-new-a-temporary-table-was-open-to-other-sessions.md)
+- [A test had to do all its reads within one lease](bugs/bug-new-a-test-had-to-read-within-its-locks-lease.md)
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [A TEXT constant was compared as a CITEXT](bugs/bug-new-a-text-constant-was-compared-as-citext.md)
+- [A time that was a parameter could not reach before an `ALTER`](bugs/bug-new-a-time-that-was-a-parameter-could-not-reach-before-an-alter.md)
 - [A timeout did not stop setval for each row](bugs/bug-new-a-timeout-did-not-stop-setval-for-each-row.md)
 - [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
+- [A transaction's grant fell on another table](bugs/bug-new-a-transactions-grant-fell-on-another-table.md)
 - [A transaction's sequence lost its place](bugs/bug-new-a-transactions-sequence-lost-its-place.md)
 - [A truncation left later rows](bugs/bug-new-a-truncation-left-later-rows.md)
+- [A union's column was printed under a name that had moved](bugs/bug-new-a-unions-column-was-printed-under-a-name-that-had-moved.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bugs/bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bugs/bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bugs/bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
@@ -724,17 +749,19 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view refused a nested comparison with now()](bugs/bug-new-a-view-refused-a-nested-comparison-with-now.md)
 - [A view refused months of now() as a date](bugs/bug-new-a-view-refuses-months-of-now-as-a-date.md)
 - [A view stayed empty after its huge row was deleted](bugs/bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
+- [A view that names a dropped schema splits two builds](bugs/bug-new-a-view-that-names-a-dropped-schema-splits-two-builds.md)
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view was committed over another column](bugs/bug-new-a-view-was-committed-over-another-column.md)
 - [A view with a column `top` evicted an upgraded node](bugs/bug-new-a-view-with-top-evicted-an-upgraded-node.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A batch that waited for `ALTER TYPE` lost its column's type](bugs/bug-new-a-waiting-batch-lost-its-columns-type.md)
 - [A waiting reader holds up another table's writers](bugs/bug-new-a-waiting-reader-holds-up-another-tables-writers.md)
 - [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
 - [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
 - [A window held thousands of large rows](bugs/bug-new-a-window-held-thousands-of-large-rows.md)
-- [A window view replays too much at once](bugs/bug-new-a-window-replays-too-much-at-once.md)
+- [A window view held all its new rows at once](bugs/bug-new-a-window-replays-too-much-at-once.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write by key found a deleted row](bugs/bug-new-a-write-by-key-found-a-deleted-row.md)
 - [A write by key ran costly checks within the tick](bugs/bug-new-a-write-by-key-ran-costly-checks-in-the-tick.md)
@@ -752,6 +779,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [ALTER was interpreted twice](bugs/bug-new-alter-was-interpreted-twice.md)
 - [Altering a table under many views stops all writes](bugs/bug-new-altering-a-table-under-many-views-stops-all-writes.md)
 - [ALTER's actions ran as they were written](bugs/bug-new-alters-actions-ran-as-they-were-written.md)
+- [An added column hid its new domain's default](bugs/bug-new-an-added-column-hid-its-new-domains-default.md)
 - [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
 - [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
 - [An empty CITEXT was loaded as NULL](bugs/bug-new-an-empty-citext-was-loaded-as-null.md)
@@ -836,17 +864,19 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Arrow's own client could not read the answers of Flight SQL](bugs/bug-new-flight-sql-answers-had-no-descriptor.md)
 - [Fourteen nested comparisons were refused as too complex](bugs/bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bugs/bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
-- [Groups are refused before they go to disk](bugs/bug-new-groups-are-refused-before-they-spill.md)
+- [Groups were refused before they went to disk](bugs/bug-new-groups-are-refused-before-they-spill.md)
 - [Half a restore could still be backed up](bugs/bug-new-half-a-restore-could-still-be-backed-up.md)
 - [Half a restore passed for a whole cluster, and its second run had to guess](bugs/bug-new-half-a-restore-passed-for-a-whole-cluster.md)
 - [Hostile statements passed the memory limit](bugs/bug-new-hostile-statements-passed-the-memory-limit.md)
-- [Hot keys that cool together are gathered all at once](bugs/bug-new-hot-keys-are-gathered-all-at-once.md)
+- [Hot keys that cooled together were gathered all at once](bugs/bug-new-hot-keys-are-gathered-all-at-once.md)
 - [Huge texts passed the memory limit](bugs/bug-new-huge-texts-passed-the-memory-limit.md)
 - [`information_schema` listed materialized views, and no `NOT NULL` checks](bugs/bug-new-information-schema-listed-materialized-views.md)
+- [A sequence's `is_called` was guessed](bugs/bug-new-is-called-was-guessed.md)
 - [lag with a long default passed the memory limit](bugs/bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
 - [Large batches waited behind another table's lock](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md)
 - [A producer's large lists were not weighed](bugs/bug-new-large-lists-were-not-weighed.md)
-- [The large rows of one key are read many times](bugs/bug-new-large-rows-of-one-key-are-read-many-times.md)
+- [The large rows of one key were read many times](bugs/bug-new-large-rows-of-one-key-are-read-many-times.md)
+- [A sequence's `last_value` came from the snapshot](bugs/bug-new-last-value-came-from-the-snapshot.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bugs/bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
 - [Leave to replace a table held for ever, and on other servers](bugs/bug-new-leave-to-replace-a-table-held-for-ever.md)
@@ -858,13 +888,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stored name was looked up again, and found something else](bugs/bug-new-names-were-looked-up-again.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)
-- [No index can be built on wide rows that exceed memory](bugs/bug-new-no-index-on-wide-rows-beyond-memory.md)
+- [No index could be built on wide rows that exceed memory](bugs/bug-new-no-index-on-wide-rows-beyond-memory.md)
 - [No write succeeds while all disks are very slow](bugs/bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
 - [ON CONFLICT yielded to a row that was gone](bugs/bug-new-on-conflict-yielded-to-a-row-that-was-gone.md)
 - [One odd definition kept a whole dump out](bugs/bug-new-one-odd-definition-kept-a-whole-dump-out.md)
 - [One cluster of a4d8d79 could hide another's backup](bugs/bug-new-one-old-cluster-hid-anothers-backup.md)
+- [One slow read cut a write into hundreds of parts](bugs/bug-new-one-slow-read-made-hundreds-of-parts.md)
 - [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
 - [OWNER TO took nothing from the old owner](bugs/bug-new-owner-to-took-nothing-away.md)
 - [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
@@ -872,14 +903,18 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Some patterns and functions differed from PostgreSQL's](bugs/bug-new-patterns-and-text-functions-differed-from-postgresql.md)
 - [pg_dump could not choose its tables](bugs/bug-new-pg-dump-could-not-choose-its-tables.md)
 - [pg_dump could not write INSERTs](bugs/bug-new-pg-dump-could-not-write-inserts.md)
+- [pg_dump declared bit strings with one bit](bugs/bug-new-pg-dump-cut-bit-strings-to-one-bit.md)
 - [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
 - [pg_dump was not told what definitions depend on](bugs/bug-new-pg-dump-lacked-what-definitions-depend-on.md)
 - [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)
 - [pg_dump made a `CITEXT` a `TEXT`](bugs/bug-new-pg-dump-made-a-citext-a-text.md)
+- [pg_dump made a view over a stub](bugs/bug-new-pg-dump-made-a-view-over-a-stub.md)
 - [pg_dump was misled about sequences and exclusions](bugs/bug-new-pg-dump-misread-sequences-and-exclusions.md)
 - [pg_dump was told too little of columns](bugs/bug-new-pg-dump-was-told-too-little-of-columns.md)
 - [PostgreSQL's spelling of a view was refused](bugs/bug-new-postgresqls-spelling-of-a-view-was-refused.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
+- [`PREPARE` took `CITEXT` and `CHAR(n)` for `TEXT`](bugs/bug-new-prepare-took-citext-and-char-for-text.md)
+- [Some of Python's columns were read as other values](bugs/bug-new-python-columns-were-read-as-other-values.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
 - [Queries cut their batches by rows](bugs/bug-new-queries-cut-their-batches-by-rows.md)
 - [Raising the cluster's version planned its views again, in one tick](bugs/bug-new-raising-the-version-planned-views-again.md)
@@ -930,6 +965,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Thousands were loaded as fractions](bugs/bug-new-thousands-were-loaded-as-fractions.md)
 - [Three kinds of Python's values were changed on the way](bugs/bug-new-three-python-values-were-changed-on-the-way.md)
 - [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
+- [Two builds gave a new table different types](bugs/bug-new-two-builds-gave-a-new-table-different-types.md)
 - [Two creators of a sequence got one value](bugs/bug-new-two-creators-of-a-sequence-got-one-value.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)

@@ -4,7 +4,7 @@ import psycopg
 import pytest
 from harness import deltrie, eventually
 from random_ddl.trial import WAYS, copy
-from samples import unpack
+from samples import namesakes, unpack
 from samples.first_version import ARCHIVE, running
 
 PINNED = ["checked", "computed", "held", "typed"]
@@ -68,3 +68,11 @@ def test_a_pinned_table_takes_no_further_outdated_expression_and_is_freed_with_i
     db.execute("ALTER TABLE t DROP CONSTRAINT old, ADD CHECK (name <> 'bo'::text)")
     db.execute("INSERT INTO t VALUES ('Bo')")
     eventually(lambda: cluster[0].status()["pinned"] == [])
+
+
+def test_a_column_keeps_the_type_that_the_first_version_stored_it_as(tmp_path):
+    folder = unpack(namesakes.ARCHIVE, tmp_path)[0]
+    for _ in range(2):
+        with running(folder, namesakes.PORT) as node:
+            eventually(lambda: node.status()["version"] == 2)
+            assert node.sql("SELECT * FROM shop.a, shop.b") == [("7", 7)]

@@ -174,13 +174,13 @@ def test_lastval_is_not_moved_by_a_later_transactions_new_sequence(db):
     assert db.execute("SELECT lastval()").fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize("start", [100, 1_000_000])
+@pytest.mark.parametrize("start", [7, 100, 1_000_000])
 def test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it(cluster, db, start):
-    db.execute("CREATE SEQUENCE s")
+    db.execute("CREATE SEQUENCE s; SELECT setval('s', 6)")
     with cluster[1].connect(autocommit=False) as migration:
         migration.execute(f"ALTER SEQUENCE s RESTART WITH {start}")
         db.execute("SELECT nextval('s') FROM generate_series(1, 200)")
-        if start == 100:
+        if start <= 100:
             with pytest.raises(errors.SerializationFailure):
                 migration.commit()
     assert db.execute("SELECT nextval('s')").fetchone()[0] >= max(start, 201)

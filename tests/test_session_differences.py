@@ -16,6 +16,12 @@ CASES = {
         "true",
         "false",
     ),
+    "written_null": (
+        ("CREATE DOMAIN d AS INT DEFAULT 5; CREATE DOMAIN plain AS INT; CREATE TABLE t (a INT, b {} DEFAULT NULL);"
+        "ALTER TABLE t ALTER b TYPE d; INSERT INTO t VALUES (1)"),
+        "INT",
+        "plain",
+    ),
     "domain_default": (
         "CREATE DOMAIN d AS INT DEFAULT 5; CREATE TABLE t {}; ALTER TABLE t ALTER b TYPE d; INSERT INTO t VALUES (1)",
         "(a INT, b INT)",

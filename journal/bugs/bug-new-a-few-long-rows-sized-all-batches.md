@@ -14,4 +14,6 @@
 
 **Still open:** The fix for long texts does not always hold for those of 1 MiB. Its test failed 3 runs of 8 with the smaller sample, and 1 of 9 with the larger, so that size is an expected failure. The cause was not traced.
 
-That fix also made a sort of 500 rows of 320 kB fail on a node of 512 MiB, so for a while it was undone for sorts. [The cause](bug-new-a-sample-of-short-columns-held-their-long-neighbours.md) is mended, and a sort now measures all its rows. Only groupings can still be misled.
+That fix also made a sort of 500 rows of 320 kB fail on a node of 512 MiB, so for a while it was undone for sorts. [The cause](bug-new-a-sample-of-short-columns-held-their-long-neighbours.md) is mended, and a sort now measures all its rows. Groupings and joins can still be misled.
+
+A model that attacked this saw a grouping of 20,000 texts of 6.4 kB refused once in 12 tries on a node of 512 MiB, and 7 times before it. `tests/known_bugs/test_grouping_refused.py` has that.

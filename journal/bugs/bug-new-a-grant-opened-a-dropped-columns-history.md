@@ -11,3 +11,5 @@
 **Test:** `tests/test_resuming_before_alters.py`.
 
 **Cost:** Such a subscriber starts from a snapshot at once, and not only when it reaches the drop.
+
+**A failed try:** We first counted the query's columns, which `to_jsonb(t)` got past. The two bindings are now compared whole.

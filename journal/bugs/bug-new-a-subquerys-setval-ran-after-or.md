@@ -11,3 +11,5 @@
 **Test:** `test_a_subquery_sets_a_sequence_only_if_an_earlier_operand_leaves_the_answer_open` in `tests/test_sequence_calls.py`.
 
 **Cost:** That refusal.
+
+**A failed try:** Another `setval` at first counted as volatile, which refused the usual `coalesce((SELECT setval(...)), setval(...))`.

@@ -11,3 +11,5 @@
 **Test:** `tests/test_resuming_renamed.py`.
 
 **Cost:** It must start again from a snapshot, or name its columns.
+
+A model that attacked this found the same for a column's later rename under `to_jsonb`. So relations and columns now each have their own time of naming.

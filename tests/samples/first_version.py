@@ -29,8 +29,8 @@ STATEMENTS = [
 
 
 @contextlib.contextmanager
-def running(folder):
-    node = Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 1, "--machine", "m0"])
+def running(folder, port=PORT):
+    node = Node(port, folder, ["--seeds", f"127.0.0.1:{port}", "--copies", 1, "--workers", 1, "--machine", "m0"])
     node.expect = 1
     node.start()
     try:

@@ -364,6 +364,13 @@ impl Draft<'_> {
             .is_ok_and(|(_, rule)| rule.default.is_some() || rule.default_error.is_some())
     }
 
+    /// Whether its `DEFAULT NULL` would be a default in PostgreSQL, which keeps one only over a domain.
+    fn has_written_null(&self, column: &TableColumn) -> bool {
+        let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
+        let declared = crate::statement::parse_type(&column.data_type).and_then(|it| binder.declared_for_column(&it));
+        self.has_default_of_its_type(column) || !column.is_added && matches!(declared, Ok((_, Some(_))))
+    }
+
     fn drop_column(&mut self, position: usize, cascade: bool) -> Result<()> {
         let column = self.table.columns.remove(position);
         let name = &column.name;
@@ -461,7 +468,8 @@ impl Draft<'_> {
         // A `NULL` that only stands for having no default must not hide that of a new domain.
         let gains_default = matches!(action, ColumnAction::SetType { data_type, .. }
             if self.has_default_of_its_type(&TableColumn { data_type: data_type.clone(), ..column.clone() }));
-        let typed_default = self.typed_default(&column).filter(|it| it != "NULL" || type_has_default || !gains_default);
+        let typed_default =
+            self.typed_default(&column).filter(|it| it != "NULL" || !gains_default || self.has_written_null(&column));
         let former_default = column.default.clone();
         let new = &mut self.table.columns[position];
         match (action, sequence) {

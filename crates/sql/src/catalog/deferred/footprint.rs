@@ -88,7 +88,9 @@ impl Footprint {
         }
         let is_advanced = |id: &RelationId| {
             let [old, new] = [before, after].map(|catalog| catalog.object(*id)?.sequence());
-            old.zip(new).is_some_and(|(old, new)| (new.next - old.next).signum() == i128::from(new.increment.signum()))
+            old.zip(new).is_some_and(|(old, new)| {
+                new.next != i128::from(new.start) && (new.next - old.next) * i128::from(new.increment.signum()) >= 0
+            })
         };
         let advanced = started.iter().copied().filter(is_advanced).collect();
         let gone = before.objects().filter(|old| after.object(old.id).is_none());

@@ -1,0 +1,13 @@
+# A view that names a dropped schema splits two builds
+
+**Found by:** a model that attacked the fixes of upgrades.
+
+**Showed as:** A materialized view says `shop.t.n`, and `t` has since left `shop`, which is dropped. During an upgrade, an `ALTER TABLE` of `t` then has the new node left out: it "plans the views differently".
+
+**Cause:** This build lets a stored definition name any schema, with no gate. a4d8d79 sets the view's successor aside.
+
+**Fix:** None: there was no time.
+
+**Test:** None in the project, since it takes the last release's program.
+
+**Cost:** None yet.
