@@ -19,8 +19,16 @@ A row's `xmin` shows what was undone, but that of `pg_class` also changes with e
 | Renaming a label | Its `xmin`. For a new label, a change in the log that is older than that. |
 | A rewrite, as against `VACUUM FULL` | A new table of large values |
 
-Reading `pg_locks` or transactions' status gives no order of commits, so [three cases are open](bug-new-some-changes-upstream-leave-no-trace.md).
+Reading `pg_locks` or transactions' status gives no order of commits, so [some cases needed other traces](bug-new-some-changes-upstream-leave-no-trace.md).
 
-**Test:** `tests/test_postgres_source_ddl.py`, from `test_a_column_that_was_added_twice_has_only_its_own_values` on. `test_everyday_changes_cost_no_snapshot` has the other side. `tests/test_random_upstream.py` draws random histories.
+**Test:** `tests/test_postgres_source_ddl.py`, from `test_a_column_that_was_added_twice_has_only_its_own_values` on. `test_everyday_changes_cost_no_snapshot` has the other side. `tests/test_random_upstream.py` draws random histories. These runs were of its first test, in which no node fails:
+
+| Build | PostgreSQL | Seeds | Failed |
+| --- | --- | --- | --- |
+| a4d8d79 | 15 | `0..200` | 48 |
+| The sources' code of e77713f3 | 15 | `0..2000` | None |
+| The same | 18 | `0..2000` | None |
+
+Judged by their statements and rows, those 48 show at least eight bugs. Most were the padding of a `CHAR` (seed 2). The others were a partition that came and went (21), a renamed label within a composite type (54), `DROP EXPRESSION` (69), a table that left its schema and came back (82), a publication that was renamed and back (93), an unlogged partition (129), and an altered composite type (134).
 
 **Cost:** More reloads, each of the whole publication. A comparison of five tables of 15 columns took 4.1 ms instead of 2.3, and of 500 such tables 168 ms instead of 136. Those are the best of five on an overloaded machine, where the medians for 500 were 404 and 252 ms.
