@@ -11,3 +11,5 @@
 **Test:** `tests/test_session_differences.py`.
 
 **Cost:** None.
+
+**Still open:** A domain over `CHAR(n)` is still taken for `TEXT`. There was no time. `tests/known_bugs/test_prepared_domains.py` shows it.

@@ -15,3 +15,4 @@
 **After an attack on that fix:** A model found that a4d8d79 itself saves the domain, but stores the rows as the enum. Its folder then kept this build's whole cluster down.
 So at the first version a stored definition takes the enum if that is the older, and is saved so when the version rises. `test_a_column_keeps_the_type_that_the_first_version_stored_it_as` opens such a folder.
 Two more definitions made old nodes exit, and are refused too: one with two types of one name, and one with `OPERATOR(...) ANY` beside an unknown function.
+The first needs a domain that a4d8d79 made, so it was tried only with that program, and has no test here.

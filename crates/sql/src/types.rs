@@ -209,7 +209,9 @@ pub fn can_be_hidden(name: &str) -> bool {
 
 /// The type that is `spelled`, if it is one of the plain texts. A query's constants don't tell those apart.
 pub fn text_type(spelled: &ast::DataType) -> Option<SqlType> {
-    Declared::of(spelled, Edition::CURRENT).ok().map(|it| it.data_type()).filter(SqlType::is_text)
+    // It is stored as a `VARCHAR`, but compared as a `TEXT`.
+    let is_name = spelled.to_string().eq_ignore_ascii_case("name");
+    Declared::of(spelled, Edition::CURRENT).ok().map(|it| it.data_type()).filter(|it| it.is_text() && !is_name)
 }
 
 /// The type of a parameter that a client declares so.

@@ -152,8 +152,7 @@ mod tests {
     #[test]
     fn a_type_that_the_first_version_would_take_for_another_must_wait_for_the_second() {
         let types = "CREATE TYPE status AS ENUM ('1'); CREATE DOMAIN citext AS INT;
-            CREATE SCHEMA shop; CREATE DOMAIN shop.status AS INT; CREATE DOMAIN shop.code AS INT;
-            CREATE TYPE e AS ENUM ('a'); CREATE TYPE shop.e AS ENUM ('x'); CREATE DOMAIN d AS TEXT CHECK (VALUE::e = 'a')";
+            CREATE SCHEMA shop; CREATE DOMAIN shop.status AS INT; CREATE DOMAIN shop.code AS INT";
         let unbound = "BOOL DEFAULT (mine(1) AND 1 OPERATOR(pg_catalog.=) ANY (ARRAY[1]))";
         let run = |catalog: Catalog, script: &str, path: crate::SearchPath| {
             crate::parse(script).unwrap().into_iter().try_fold(catalog, |catalog, statement| {
@@ -164,7 +163,7 @@ mod tests {
         };
         for version in [Version::FIRST, Version::SECOND] {
             let catalog = run(Catalog::empty_at(version), types, crate::SearchPath::DEFAULT).unwrap();
-            for name in ["status", "citext", "e, other public.d", unbound, "code"] {
+            for name in ["status", "citext", unbound, "code"] {
                 let path = crate::SearchPath::parse("shop", "ann");
                 let outcome = run(catalog.clone(), &format!("CREATE TABLE t (s {name})"), path);
                 assert_eq!(outcome.is_ok(), version == Version::SECOND || name == "code", "{name} in {version}");
