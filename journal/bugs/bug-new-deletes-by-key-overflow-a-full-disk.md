@@ -7,9 +7,10 @@
 **Cause:** Admission went by the size of the keys, and the log takes the whole rows. With room for inserts such a batch is staged, but not on a full disk.
 
 **Fix:** The rules for a disk go by what a write adds to the log (`Write::logged_bytes`): its own size, and one disk's share of [the rows that it replaces](bug-new-a-small-batch-retracts-more-than-fits.md).
-So a delete by key is let in, kept waiting or refused as the same delete by whole rows would be. A rollback goes by its own size, since the estimate would count the versions that it is about to restore.
+So on a full disk a delete by key is let in, kept waiting or refused as the same delete by whole rows would be. A rollback goes by its own size, since the estimate would count the versions that it is about to restore.
 
 At first one insert among the deletes made them need that room again for each copy. A model that attacked the fix showed a source that then retried for good, with half of its disks free.
+So did one that deleted 44 MiB with 86 MB free. Replaced rows that fit in the room for inserts now need no room in a snapshot.
 
 **Test:** `tests/test_full_deletes_by_key.py`. We also tried one to four nodes, rows of 200 bytes to 1 MB, and up to 60 deletes at once. No generation ended.
 

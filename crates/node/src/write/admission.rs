@@ -108,7 +108,10 @@ impl Quota {
     fn fits_disks(&self, bytes: u64, write: &Write) -> bool {
         let at_once = if write.inserts { self.copies.into() } else { 1 };
         let replaced_bytes = (write.logged_bytes - write.size_bytes) as u64;
-        2 * ((bytes - replaced_bytes) * at_once + replaced_bytes) <= self.pressure.spare_disk_bytes
+        // If the log can take them and leave the reserve, new bases fit there, and no snapshot has to hold them.
+        let leaves_reserve = self.pressure.inserts >= Headroom::BytesAWorker(replaced_bytes / self.workers as u64);
+        let snapshot_bytes = if leaves_reserve { replaced_bytes / 4 } else { replaced_bytes };
+        2 * (bytes - replaced_bytes) * at_once + replaced_bytes + snapshot_bytes <= self.pressure.spare_disk_bytes
     }
 }
 
@@ -705,5 +708,11 @@ mod tests {
         let write = Write { inserts: true, is_small: false, ..delete(20 << 20, Duration::ZERO) };
         assert_eq!(bytes_for(&write, 39 << 20), None);
         assert!(bytes_for(&write, 41 << 20) > Some(0));
+    }
+
+    #[test]
+    fn deletes_by_key_need_no_room_in_a_snapshot_if_they_leave_the_reserve() {
+        let write = Write { is_small: false, ..delete(1 << 20, Duration::ZERO) };
+        assert!(bytes_for(&write, 3 << 19) > Some(0));
     }
 }
