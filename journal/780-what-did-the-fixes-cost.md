@@ -33,3 +33,6 @@ Lookups were `pgbench -M prepared -c 32 -j 8 -T 4` of one primary key among 200,
 | Histories of DDL | 13a3714a | None failed of 400 |
 | DDL under a source | dc1b34fc | Two of 2,000 failed on each of PostgreSQL 15 and 18. One was a bug, and is mended. The other was a needed reload, which the tester now allows. |
 | The same | With the sources' fixes | None failed of 2,000 on PostgreSQL 18. It was not run again on 15. |
+| Histories of DDL | 4510c55d | Seven of 3,200 failed, by three bugs, which are mended |
+| The same | ca556c32 | None failed of 5,000 |
+| Whole nodes, simulated with every kind of client | 4510c55d | None failed of 3,000 |
