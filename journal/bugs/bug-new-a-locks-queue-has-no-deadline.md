@@ -52,7 +52,7 @@ That holds in any wait, and through the parts of a staged write. Nobody knows ho
 **Its cost:** A long statement that loses 2 s to a failure in its first 15 s of work is now refused, or left in doubt, where it used to succeed. A takeover after a crash takes less than that.
 Producers, and answers that have begun, are as patient as before.
 
-**Still open:** The three audits do not pass. They ran twice, side by side, on a release build of e1b04181, at a low priority on a shared machine. With five to eight times as much work as cores, 15 requests were late,
+**What that left in turn:** The three audits did not pass. They ran twice, side by side, on a release build of e1b04181, at a low priority on a shared machine. With five to eight times as much work as cores, 15 requests were late,
 and service was refused with no failure too. With up to six times as much, no `ALTER` or view was late, and only these requests broke a promise. None was traced.
 
 | Seed | Late |
@@ -60,5 +60,19 @@ and service was refused with no failure too. With up to six times as much, no `A
 | 6402 | Two `COMMIT`s of contending transactions were given up by their clients after 20.1 s. No generation ended meanwhile. Each lock request counts its own slow ticks, which may be why the queue's rule missed them. |
 | 7601 | An `INSERT ... ON CONFLICT` was given up after 20.4 s, as the two other nodes came back with empty disks |
 | 7602 | Such a `COMMIT` got 40001 after 17.9 s, also within one generation |
+
+A model ran them again on 4510c55d, with up to six times as much work as cores, and traced the late requests in their records. All three failed.
+
+| Late | Cause | Fix |
+| --- | --- | --- |
+| Six `COMMIT`s, 20 s | The tables that a commit writes were counted among those that its user may only read. With two of them, it gave up its place in the queue three times. | They are not counted. |
+| Two pairs of upserts, 18 s | Each statement of one query had a new deadline. | Those of one transaction share their age, for its first 15 s (`clock::next_statement`). |
+| An `UPDATE`, 16.7 s | Inferred: the slow ticks of a holder that was there first were not counted. | They are, and they add up over a request's queues. |
+
+**Their cost:** With ticks of a second or more, more waits are refused after 11 s, also with no failure.
+
+**Still open:** On ca556c32, which has these fixes, all three failed again, with four to seven times as much work as cores. No answer was wrong. Fifteen requests took 17 to 53 s: eight `ALTER`s, three `COMMIT`s, three batches and a `GRANT`.
+Ten were refused with no failure, nine of them in a lock's queue. Backups passed 180 s in each, and in two, service took over a minute to return. These were not traced to the end.
+The `COMMIT`s seem to have waited for holders that need more than the eight ticks that count. To count more would turn late answers into refusals with no failure, which the audit forbids too.
 
 **Test:** `tests/test_lock_queues.py`, `tests/test_deadlines.py` and `crates/node/src/deadline/tests.rs`. At 2bf9115e, a statement that had worked for 10 s when two of three nodes were killed was answered after 20.1 s.
