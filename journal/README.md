@@ -458,6 +458,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `CASE` before `IN` did not spare its subquery](bugs/bug-new-a-case-before-in-did-not-spare-its-subquery.md)
 - [A cast in a frame's offset was a syntax error](bugs/bug-new-a-cast-in-a-frames-offset-was-a-syntax-error.md)
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
+- [A change after a new label ends subscribers](bugs/bug-new-a-change-after-a-new-label-ends-subscribers.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A check counted a COPY's rows from zero](bugs/bug-new-a-check-counted-a-copys-rows-from-zero.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
@@ -551,6 +552,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
 - [A Kafka sink needed a right that was not documented](bugs/bug-new-a-kafka-sink-needed-a-right-that-was-not-documented.md)
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
+- [A Kafka source ignores its creator's zone and path](bugs/bug-new-a-kafka-source-ignored-its-creators-zone.md)
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
 - [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
 - [A kept plan read a retired table](bugs/bug-new-a-kept-plan-read-a-retired-table.md)
@@ -676,12 +678,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
 - [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
 - [A sink cut JSON into a date](bugs/bug-new-a-sink-cut-json-into-a-date.md)
+- [A sink cuts ranges of instants](bugs/bug-new-a-sink-cuts-ranges-of-instants.md)
 - [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
 - [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
 - [A sink went on after an unclean election had cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
+- [A sink waits on a frozen backend](bugs/bug-new-a-sink-waits-on-a-frozen-backend.md)
 - [A sink waited without need](bugs/bug-new-a-sink-waits-without-need.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
