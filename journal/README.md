@@ -739,6 +739,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A TEXT constant was compared as a CITEXT](bugs/bug-new-a-text-constant-was-compared-as-citext.md)
 - [A time that was a parameter could not reach before an `ALTER`](bugs/bug-new-a-time-that-was-a-parameter-could-not-reach-before-an-alter.md)
 - [A timeout did not stop setval for each row](bugs/bug-new-a-timeout-did-not-stop-setval-for-each-row.md)
+- [A transaction read on after its lock was lost](bugs/bug-new-a-transaction-read-on-after-its-lock-was-lost.md)
 - [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [A transaction's grant fell on another table](bugs/bug-new-a-transactions-grant-fell-on-another-table.md)
 - [A transaction's sequence lost its place](bugs/bug-new-a-transactions-sequence-lost-its-place.md)

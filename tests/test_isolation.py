@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Producer
+from harness import Producer, eventually
 from psycopg import errors
 
 LEVELS = ["REPEATABLE READ", "SERIALIZABLE"]
@@ -291,3 +291,16 @@ def test_a_first_temporary_table_can_be_created_after_a_use_of_now(cluster, db):
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT now()")
         session.execute("CREATE TEMPORARY TABLE scratch AS SELECT now() IS NOT NULL AS is_known")
         assert session.execute("SELECT * FROM scratch").fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""], ids=["a primary key", "none"])
+def test_a_transaction_that_has_lost_its_lock_does_not_read_its_writes_over_later_ones(start_cluster, key):
+    cluster = start_cluster()
+    cluster[0].sql(f"CREATE TABLE t (id INT {key}, n INT); CREATE TABLE other (n INT); INSERT INTO t VALUES (1, 0)")
+    with contextlib.closing(cluster[0].connect()) as db:
+        db.execute("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1")
+        cluster[2].kill()
+        eventually(lambda: cluster[1].sql("UPDATE t SET n = 10 WHERE id = 1 RETURNING n"))
+        assert db.execute("SELECT * FROM other").fetchall() == []
+        with pytest.raises(errors.SerializationFailure, match="lock was lost"):
+            db.execute("SELECT n FROM t")

@@ -511,7 +511,12 @@ impl Transaction {
             self.state.read_tables.insert(table.id);
             writes.extend(self.state.writes.of(table.id)?.map(|writes| (table.id, writes)));
         }
-        let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
+        let repeats_reads = self.mode().isolation.repeats_reads();
+        if !writes.is_empty() && !repeats_reads && self.state.relies_on_lock() {
+            // Without the lock, the writes could hide what others have since committed to the same rows.
+            self.state.lock.as_ref().map_or(Ok(()), Lock::check)?;
+        }
+        let reads = repeats_reads.then(|| self.state.reads.clone());
         let now = self.state.now.unwrap_or(reading.time());
         Ok(Arc::new(Overlay::new(reading, now, writes, reads)))
     }
