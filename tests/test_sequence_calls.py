@@ -1,5 +1,7 @@
 """A sequence's functions are called as often as in PostgreSQL, and in its order. Expectations are PostgreSQL's."""
 
+import contextlib
+
 import pytest
 from psycopg import errors
 
@@ -184,3 +186,25 @@ def test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it(cluster,
             with pytest.raises(errors.SerializationFailure):
                 migration.commit()
     assert db.execute("SELECT nextval('s')").fetchone()[0] >= max(start, 201)
+
+
+@pytest.mark.parametrize("draws", [0, 1, 6000])
+@pytest.mark.parametrize("change", ["RESTART WITH 601", "START WITH 601 RESTART"])
+def test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn(cluster, db, change, draws):
+    db.execute("CREATE SEQUENCE s")
+    assert [db.execute("SELECT nextval('s')").fetchone()[0] for _ in range(600)] == list(range(1, 601))
+    with cluster[1].connect(autocommit=False) as migration:
+        migration.execute(f"ALTER SEQUENCE s {change}")
+        given = [value for (value,) in db.execute(f"SELECT nextval('s') FROM generate_series(1, {draws})")]
+        with pytest.raises(errors.SerializationFailure) if draws else contextlib.nullcontext():
+            migration.commit()
+    (following,) = db.execute("SELECT nextval('s')").fetchone()
+    assert following > max(given) if draws else following == 601
+
+
+def test_a_restart_at_the_beginning_commits_whatever_others_have_drawn(cluster, db):
+    db.execute("CREATE SEQUENCE s; SELECT nextval('s')")
+    with cluster[1].connect(autocommit=False) as migration:
+        migration.execute("ALTER SEQUENCE s RESTART")
+        db.execute("SELECT nextval('s') FROM generate_series(1, 200)")
+    assert db.execute("SELECT nextval('s')").fetchone() == (1,)

@@ -6,8 +6,12 @@
 
 **Cause:** PostgreSQL makes them wait. Here they go on, and the restart is made at the commit.
 
-**Fix:** That commit gets SQLSTATE 40001 if the restart was ahead of all values, and no longer is. One that goes back, even within a node's block of values, simply takes effect at the commit.
+**Fix:** That commit gets SQLSTATE 40001 if others have moved the sequence's mark meanwhile, and it is now past the new start. A restart at the sequence's first value is meant to give values again, and always commits. If the new start is behind the mark, the statement has all nodes give up their unused values, so that any draw moves the mark.
 
-**Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` in `tests/test_sequence_calls.py`.
+**Failed try:** The first fix guarded only a restart at or past the mark, and not one at the sequence's new `START`. A model that tested the core from outside got values twice after `RESTART WITH 601`, when 600 had been given and the mark was 1,023, and after `START WITH 5000 RESTART`.
 
-**Cost:** None.
+**Still open:** A transaction that holds a lock leaves the nodes their values, so a draw from those goes unseen. An insert draws before it waits for a lock, so otherwise the usual `LOCK TABLE`, `max(id)` and `RESTART` would never commit beside writers. Those inserts fail with 40001, so only a value that is drawn for something else comes twice. `tests/known_bugs/test_overtaken_restarts.py` shows it.
+
+**Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/test_sequence_calls.py`.
+
+**Cost:** In a transaction, a restart that goes back to a value other than the first can fail while others draw, and skips some values if it is rolled back.

@@ -234,6 +234,15 @@ impl SessionSequences {
         tokio::task::block_in_place(wait)
     }
 
+    /// Has all nodes give up their unused values of `sequence`, so that any later draw moves its mark.
+    pub(crate) fn void_blocks(&self, sequence: &Object) -> Result<()> {
+        let void = |stored: &mut Sequence| {
+            stored.epoch += 1;
+            Ok(())
+        };
+        self.commit(sequence, || Ok(()), void).map_err(nothing_written)
+    }
+
     fn take_shared(&self, object: &Object, count: usize) -> Result<Vec<i64>> {
         let catalog = self.frontend.node.known_catalog();
         let (known, altered) = (committed(&catalog, object)?, self.altered(object)?);
@@ -264,11 +273,8 @@ impl SessionSequences {
                         })
                     })
                 };
-                *block = self.commit(object, sql::budget::check_wanted, take).map_err(|mut error| {
-                    // At worst some values are skipped. The statement itself has written nothing.
-                    if error.sqlstate == SqlState::OUTCOME_UNKNOWN {
-                        error.sqlstate = node::UNAVAILABLE;
-                    }
+                *block = self.commit(object, sql::budget::check_wanted, take).map_err(|error| {
+                    let error = nothing_written(error);
                     block.failure = (error.sqlstate == node::UNAVAILABLE).then(|| (Instant::now(), error.clone()));
                     error
                 })?;
@@ -288,6 +294,14 @@ impl Blocks {
         }
         blocks.entry(sequence.id).or_default().clone()
     }
+}
+
+/// For a change of which the worst is that some values are skipped. The statement itself has written nothing.
+fn nothing_written(mut error: Error) -> Error {
+    if error.sqlstate == SqlState::OUTCOME_UNKNOWN {
+        error.sqlstate = node::UNAVAILABLE;
+    }
+    error
 }
 
 /// Waits while another session asks the cluster for values, and fails if that does.

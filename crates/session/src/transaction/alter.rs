@@ -77,6 +77,11 @@ impl Transaction {
         if is_alone && tried.new_table().is_none() {
             return Ok(ReadyChange(Rest::Make(change)));
         }
+        // The commit must learn of others' draws. Writers that a lock keeps out draw too, but they will fail instead.
+        if self.state.lock.is_none() {
+            let moved = tried.sequences_moved_back();
+            moved.iter().filter_map(|id| latest.object(*id)).try_for_each(|it| self.sequences.void_blocks(it))?;
+        }
         let before = self.preview(&latest)?;
         let versions = tried.new_table().and_then(|new| Some([before.current(new.lineage)?.clone(), new.clone()]));
         let notices = self.keep_change(&change, |deferred| Ok(deferred.keep(tried)))?;

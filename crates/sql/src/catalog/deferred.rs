@@ -80,6 +80,12 @@ impl Tried {
         self.step.as_ref()?.0.footprint.new_table.as_ref()
     }
 
+    /// The committed sequences that it restarts among values that nodes have taken, other than at their beginning.
+    pub fn sequences_moved_back(&self) -> Vec<RelationId> {
+        let moved = self.step.iter().flat_map(|(step, _)| &step.footprint.moved);
+        moved.filter(|it| it.is_behind && !it.sequence.is_provisional()).map(|it| it.sequence).collect()
+    }
+
     pub fn drops(&self, id: RelationId) -> bool {
         self.step.iter().any(|(step, _)| step.footprint.dropped.contains(&id))
     }

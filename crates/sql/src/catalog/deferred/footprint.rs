@@ -23,12 +23,21 @@ pub(super) struct Footprint {
     objects: Vec<Arc<Object>>,
     /// The sequences that it creates or restarts.
     pub started: Vec<RelationId>,
-    /// Those of them that it moves past all values that have been taken.
-    advanced: Vec<RelationId>,
+    /// Those of them that it has go on from somewhere other than their beginning.
+    pub moved: Vec<Move>,
     /// Those whose step or bounds it changes.
     pub altered: Vec<RelationId>,
     pub new_table: Option<Arc<Relation>>,
     new_view: Option<NewView>,
+}
+
+/// A restart that is not meant to give values again, and so must not be overtaken.
+pub(super) struct Move {
+    pub sequence: RelationId,
+    /// The first value that no node had taken before it.
+    mark: i128,
+    /// Whether it goes back from there, perhaps only to values that nodes have taken and not yet given.
+    pub is_behind: bool,
 }
 
 /// A view, and what its names stand for.
@@ -86,19 +95,19 @@ impl Footprint {
             started
                 .extend(new.sequence().filter(|it| old.is_none_or(|old| old.restarts != it.restarts)).map(|_| new.id));
         }
-        let is_advanced = |id: &RelationId| {
-            let [old, new] = [before, after].map(|catalog| catalog.object(*id)?.sequence());
-            old.zip(new).is_some_and(|(old, new)| {
-                new.next != i128::from(new.start) && (new.next - old.next) * i128::from(new.increment.signum()) >= 0
-            })
+        let move_of = |&sequence: &RelationId| {
+            let [old, new] = [before, after].map(|catalog| catalog.object(sequence)?.sequence());
+            let (old, new) = old.zip(new).filter(|(old, new)| new.next != i128::from(old.start))?;
+            let is_behind = (new.next - old.next) * i128::from(new.increment.signum()) < 0;
+            Some(Move { sequence, mark: old.next, is_behind })
         };
-        let advanced = started.iter().copied().filter(is_advanced).collect();
+        let moved = started.iter().filter_map(move_of).collect();
         let gone = before.objects().filter(|old| after.object(old.id).is_none());
         objects.extend(gone.filter_map(|old| committed.object(old.id).cloned()));
         let new_table = created.and_then(|id| after.by_id(id)).filter(|new| new.is_table()).cloned();
         let new_view = created.and_then(|id| after.by_id(id)).filter(|new| new.form == Form::View);
         let new_view = new_view.map(|view| NewView::of(view, committed));
-        Self { relations, renamed, dropped, objects, started, advanced, altered, new_table, new_view }
+        Self { relations, renamed, dropped, objects, started, moved, altered, new_table, new_view }
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
@@ -125,7 +134,10 @@ impl Footprint {
         if let Some(name) = relation.or(object.map(|it| it.name.to_string())) {
             return Err(conflict(format!("\"{name}\" is not the one that this transaction changed.")));
         }
-        let is_overtaken = |it: &&Arc<Object>| self.advanced.contains(&it.id) && !again.advanced.contains(&it.id);
+        let is_overtaken = |it: &&Arc<Object>| {
+            let [first, now] = [self, again].map(|run| run.moved.iter().find(|moved| moved.sequence == it.id));
+            first.zip(now).is_some_and(|(first, now)| now.is_behind && now.mark != first.mark)
+        };
         if let Some(sequence) = again.objects.iter().find(is_overtaken) {
             return Err(conflict(format!("Others have drawn from \"{}\" up to its new start.", sequence.name)));
         }
