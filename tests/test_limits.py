@@ -314,7 +314,12 @@ def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(star
     fill_disk(*cluster.nodes)
 
     with expect_status("RESOURCE_EXHAUSTED", "disk"):
-        write(cluster[0], [30])
+        try:
+            write(cluster[0], [30])
+        except flight.FlightUnavailableError as error:
+            # A node whose disk fills first is left out for a moment, which ends its producers' streams.
+            assert "this node was left out for a while" in str(error)
+            write(cluster[0], [30])
     for node in cluster.nodes:
         assert node.sql("SELECT count(*) FROM t") == [(30 * BATCH_ROWS,)]
     cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
