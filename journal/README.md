@@ -735,6 +735,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A temporary table was open to other sessions](bugs/bug-new-a-temporary-table-was-open-to-other-sessions.md)
 - [A test had to do all its reads within one lease](bugs/bug-new-a-test-had-to-read-within-its-locks-lease.md)
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
+- [A test of full disks allowed no eviction](bugs/bug-new-a-test-of-full-disks-allowed-no-eviction.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [A TEXT constant was compared as a CITEXT](bugs/bug-new-a-text-constant-was-compared-as-citext.md)
 - [A time that was a parameter could not reach before an `ALTER`](bugs/bug-new-a-time-that-was-a-parameter-could-not-reach-before-an-alter.md)
