@@ -1,13 +1,21 @@
-# A Kafka source ignores its creator's zone and path
+# A Kafka source ignored its creator's zone and path
 
 **Found by:** a model that tested connectors and clients from outside.
 
-**Showed as:** Its rows expired eight hours early, and its generated columns and enums differed from a table's.
+**Showed as:** Its rows expired eight hours early, and its generated columns and enums differed from a table's. A `SERIAL` column was accepted, and stopped the source at the first message without it.
 
-**Cause:** Its table is made in UTC, and on the default search path.
+**Cause:** `CREATE SOURCE` writes a `CREATE TABLE`, and ran that in UTC and on the default search path. It also dropped that statement's warnings. A source's rows are converted as a file's, which draws from no sequence.
 
-**Fix:** None: there was no time.
+**Fix:** The statement runs in the session's zone and on its path, and its warnings are passed on. The table stays in `public`, where the first release put it. Backups and dumps print its definition as any table's.
 
-**Test:** `tests/known_bugs/test_kafka_source_zone.py`, which is expected to fail.
+That alone would have lost other rows: a `time_column` of type `TIMESTAMP` was filled in UTC, and would have expired nine hours early in Tokyo. It is now filled in the table's zone. Defaults already were.
+A node of the first release can't do that, so such a source is refused during an upgrade. That refusal has no test.
 
-**Cost:** None yet.
+A default from a sequence is refused where a message could need it. To refuse every `SERIAL` would have broken Debezium's sources, whose columns are copied from the upstream.
+
+We read the other statements that connectors write. A PostgreSQL source already gives `expires_at` its creator's zone, and the rest have only full names, and literals with offsets.
+
+**Test:** `tests/test_kafka_columns.py`.
+
+**Cost:** Sources that exist keep UTC and their types. One that is created anew by the same text in another zone reads a `TIMESTAMP` in that zone, even if its messages mean UTC, as a table does.
+`SERIAL` is refused in JSON or Avro without an envelope, even if every message has that column.

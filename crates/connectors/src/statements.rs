@@ -12,8 +12,8 @@ use session::Frontend;
 use session::access::Caller;
 use sql::{
     Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
-    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, Unenforced, WrittenName, Zone,
-    quote_identifier, quote_literal,
+    OptionValue, PUBLIC, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, Unenforced,
+    WrittenName, Zone, quote_identifier, quote_literal,
 };
 
 use crate::kinds::{self, Checked, New};
@@ -134,11 +134,12 @@ impl Execution<'_> {
 
     async fn create(&self, catalog: &Catalog, definition: &ConnectorDefinition) -> Result<Vec<String>> {
         let id = rand::random();
-        let draft = self.with_new(catalog, id, definition, &Checked::default())?;
-        let checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
+        let draft = self.with_new(catalog, id, definition, &Checked::default())?.catalog;
+        let draft = draft.as_ref().unwrap_or(catalog);
+        let checked = self.check(draft, draft.connector(self.object, self.name)?, None).await?;
         let mut kept = definition.clone();
         kept.options.remove(REPLACE_OPTION);
-        self.commit(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
+        let of_table = self.commit_altered(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
         let outcome = loaded(self.frontend, id).await;
         if outcome.is_err() {
             let catalog = self.frontend.node.catalog().await?;
@@ -146,7 +147,7 @@ impl Execution<'_> {
                 self.drop(&catalog, source, false).await?;
             }
         }
-        Ok([checked.notices, outcome?].concat())
+        Ok([of_table, checked.notices, outcome?].concat())
     }
 
     /// `catalog` with the connector that `definition` makes, and with a source's table or schema.
@@ -156,8 +157,9 @@ impl Execution<'_> {
         id: u64,
         definition: &ConnectorDefinition,
         checked: &Checked,
-    ) -> Result<Catalog> {
+    ) -> Result<Altered> {
         let mut catalog = self.if_new(catalog)?.clone();
+        let mut notices = Vec::new();
         let mut options = definition.options.clone();
         let name = quote_identifier(self.name);
         let role = match (&definition.from, definition.system, &definition.columns) {
@@ -167,9 +169,12 @@ impl Execution<'_> {
                 Role::Source { tables: Vec::new() }
             }
             (None, System::Kafka, Some(columns)) => {
-                let statement = format!("CREATE TABLE {name} {columns}{}", take_table_options(&mut options)?);
-                let altered = catalog.alter(&parse_change(&statement)?.with_unenforced(self.unenforced))?;
+                // A source's name has no schema, so its table has the same one on any path.
+                let statement = format!("CREATE TABLE {PUBLIC}.{name} {columns}{}", take_table_options(&mut options)?);
+                let statement = parse_change(&statement)?.within(&self.zone, self.path);
+                let altered = catalog.alter(&statement.with_unenforced(self.unenforced))?;
                 let table = altered.created;
+                notices = altered.notices;
                 catalog = altered.catalog.unwrap_or(catalog);
                 apply(&mut catalog, &format!("CREATE SCHEMA IF NOT EXISTS {REJECTED_SCHEMA}"))?;
                 let rejected =
@@ -180,7 +185,7 @@ impl Execution<'_> {
             (None, System::Kafka, None) => return Err(invalid("a Kafka source needs a list of columns")),
         };
         Options::resolve(&options, &catalog)?;
-        catalog.with_connector(Connector {
+        let catalog = catalog.with_connector(Connector {
             id,
             name: self.name.to_owned(),
             system: definition.system,
@@ -195,7 +200,8 @@ impl Execution<'_> {
             notes: checked.notes.clone(),
             reloads: 0,
             unreadable: BTreeMap::new(),
-        })
+        })?;
+        Ok(Altered { notices, ..changed_to(catalog) })
     }
 
     async fn check(

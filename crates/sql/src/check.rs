@@ -80,6 +80,16 @@ impl Relation {
         self.rules.iter().flat_map(|rule| &rule.default).any(Scalar::uses_now)
     }
 
+    /// Whether the default of the column at `position` calls a sequence, which only a statement can do.
+    pub fn has_default_of_sequence(&self, position: usize) -> bool {
+        self.rules[position].default.as_ref().is_some_and(Scalar::has_effects)
+    }
+
+    /// The zone in which this table's defaults, checks, generated columns and expiry read a `TIMESTAMP`.
+    pub fn zone(&self) -> &crate::Zone {
+        &self.zone
+    }
+
     /// A signed batch of this table as updates of its arrangement. Nothing is copied.
     pub fn updates(&self, signed: &RecordBatch, time: Time) -> Updates {
         let width = self.schema.fields().len();

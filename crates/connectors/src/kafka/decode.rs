@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use node::Time;
-use sql::{Error, Relation, Result, Rounding, SqlState, SqlType};
+use repr::{TimeZone, Version};
+use sql::{Error, Relation, Result, Rounding, SqlState, SqlType, Zone};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
@@ -30,6 +31,7 @@ use crate::format::json::Object;
 use crate::memory::converting;
 
 const MAX_BRIEF_MESSAGES: usize = 1024;
+const TIMESTAMP: SqlType = SqlType::Timestamp(TimeZone::Without);
 
 /// Why a message is rejected.
 type Reason = String;
@@ -79,15 +81,40 @@ pub struct Decoder {
 }
 
 impl Rules {
-    /// Refuses columns that this envelope could not fill rightly.
-    pub fn check_columns(&self, table: &Relation) -> Result<()> {
+    /// Refuses columns that these messages could not fill rightly, in a cluster of this `version`.
+    pub fn check_columns(&self, table: &Relation, version: Version) -> Result<()> {
         if self.envelope != Envelope::None && has_generated_key(table) {
             return Err(Error::new(SqlState::INVALID_DEFINITION, "this envelope can't have a generated primary key")
                 .with_hint(
                     "A deletion has nothing to compute it from. A plain column is filled from the message's key.",
                 ));
         }
+        let name = |column: usize| table.schema.field(column).name();
+        if version >= Version::SECOND {
+            let mut defaulted = table.defaults().map(|(column, _)| column).filter(|&it| self.may_lack(it, table));
+            if let Some(column) = defaulted.find(|&column| table.has_default_of_sequence(column)) {
+                return Err(Error::unsupported(format!("in a source, a sequence for column \"{}\"", name(column)))
+                    .with_hint(
+                        "Declare it as a plain integer if the messages have it. To number them, use offset_column.",
+                    ));
+            }
+        } else if let Some(&(_, column)) = self.metadata.iter().find(|it| it.0 == Metadata::Time)
+            && SqlType::of_field(table.schema.field(column)) == TIMESTAMP
+            && !table.zone().is_utc()
+        {
+            // A node of the first release would fill it in UTC.
+            return Err(Error::unsupported("during an upgrade, a time_column without a zone in a table that has one")
+                .with_hint(format!("Declare \"{}\" as TIMESTAMPTZ.", name(column))));
+        }
         if self.envelope == Envelope::Debezium { debezium::check_columns(table) } else { Ok(()) }
+    }
+
+    /// Whether a message may leave `column` to its default. CSV and Debezium have whole rows, and no default makes up a key.
+    fn may_lack(&self, column: usize, table: &Relation) -> bool {
+        let is_in_key = table.layout.as_ref().is_some_and(|layout| layout.key.contains(&column));
+        self.syntax == Syntax::Json
+            && self.metadata.iter().all(|it| it.1 != column)
+            && (self.envelope == Envelope::None || self.envelope == Envelope::Upsert && !is_in_key)
     }
 }
 
@@ -200,7 +227,7 @@ impl Decoder {
             }
         };
         for &(metadata, column) in &self.rules.metadata {
-            row[column] = metadata.text(message, &self.columns.types[column])?.into();
+            row[column] = metadata.text(message, &self.columns.types[column], self.columns.table.zone())?.into();
         }
         if diff < 0 && has_generated_key(&self.columns.table) {
             return Err("it deletes a row, but the primary key is generated".into());
@@ -255,13 +282,16 @@ impl Decoder {
 }
 
 impl Metadata {
-    fn text<'a>(self, message: Message<'a>, to: &SqlType) -> Result<Option<Cow<'a, str>>, Reason> {
+    fn text<'a>(self, message: Message<'a>, to: &SqlType, zone: &Zone) -> Result<Option<Cow<'a, str>>, Reason> {
         Ok(match self {
             Self::Key if *to == SqlType::Bytea => message.key.map(|key| spelling::hex(key).into()),
             Self::Key => message.key.map(utf8).transpose()?.map(Cow::Borrowed),
             Self::Partition => Some(message.partition.to_string().into()),
             Self::Offset => Some(message.offset.to_string().into()),
             Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
+            Self::Time if *to == TIMESTAMP => {
+                message.time_ms.map(|ms| spelling::timestamp(zone.local_micros(ms.saturating_mul(1000))).into())
+            }
             Self::Time => message.time_ms.map(|ms| spelling::timestamp(ms.saturating_mul(1000)).into()),
         })
     }

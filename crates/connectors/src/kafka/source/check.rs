@@ -37,7 +37,7 @@ pub async fn check(new: &New) -> Result<Checked> {
         let hint = "Offsets in one topic mean nothing in another. Create another source.";
         origin_so_far(new, existing).await.check(&origin, &name).map_err(|error| error.with_hint(hint))?;
     } else {
-        settings.rules.check_columns(table)?;
+        settings.rules.check_columns(table, new.node.known_catalog().version())?;
         notes.insert(FIRST_PARTITIONS.into(), firsts.len().to_string());
         notes.insert(FIRST_OFFSETS.into(), Vec::from_iter(firsts.values().map(i64::to_string)).join(" "));
     }
