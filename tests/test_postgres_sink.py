@@ -92,6 +92,8 @@ def test_a_column_that_would_round_or_cut_is_refused(node, server):
         ("TIMETZ", "TIME"),
         ("INTERVAL(3)", "INTERVAL HOUR"),
         ("NUMERIC(78, 2)", "NUMERIC(78, 1)"),
+        ("TSTZRANGE", "DATERANGE"),
+        ("TSMULTIRANGE", "DATEMULTIRANGE"),
     ]:
         for side, column in [(node, ours), (server, theirs)]:
             side.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {column})")
@@ -142,6 +144,78 @@ def test_so_may_a_value_of_another_type_that_is_read_as_a_time(node, server):
         node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
         assert f"would round or cut {cut}" in failure(node)
         assert server.sql("SELECT id FROM t") == [(1,)]
+        node.sql("DROP TABLE t CASCADE")
+
+
+def test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all(node, server):
+    server.sql("CREATE TYPE price AS (day DATE, amount NUMERIC(5, 1)); CREATE TYPE days AS RANGE (subtype = DATE)")
+    hours, zoned = "[2027-01-01 09:00,2027-01-01 17:00)", "[2027-01-01 09:00+05,2027-01-01 17:00+05)"
+    for ours, theirs, kept, cut in [
+        ("TSTZRANGE", "TSRANGE", hours, zoned),
+        ("TSTZMULTIRANGE", "TSMULTIRANGE", f"{{{hours}}}", f"{{{zoned}}}"),
+        ("TSRANGE", "days", "[2027-01-01,2027-01-02)", hours),
+        ("NUMRANGE", "INT4RANGE", "[1,2)", "(1,2)"),
+        ("TEXT", "DATERANGE", "[2027-01-01, 2027-01-02]", hours),
+        ("TEXT", "TSRANGE[]", f'{{"{hours}"}}', f'{{"{zoned}"}}'),
+        ("TEXT", "TSTZRANGE", zoned, "[2027-01-01 09:00:00.1234567,)"),
+        ("TEXT", "price", "(2027-01-01, 1.5)", "(2027-01-01,1.55)"),
+    ]:
+        server.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {theirs})")
+        node.sql(f"CREATE TABLE t (id INT PRIMARY KEY, v {ours}); INSERT INTO t VALUES (0, NULL), (1, '{kept}')")
+        create(node, server)
+        wait_delivered(node)
+        node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
+        assert f"would round or cut {cut}" in failure(node)
+        assert server.sql("SELECT id FROM t ORDER BY 1") == [(0,), (1,)]
+        node.sql("DROP TABLE t CASCADE")
+
+
+def test_a_column_of_another_type_takes_what_it_can_hold(node, server):
+    columns = [
+        ("TSTZRANGE", "TSTZRANGE", "[2027-01-01 09:00+05,2027-01-01 17:00+05)"),
+        ("TSRANGE", "TSTZRANGE", "[2027-01-01 09:00,)"),
+        ("DATERANGE", "TSRANGE", "[2027-01-01,2027-01-02)"),
+        ("INT4RANGE", "INT8RANGE", "[1,2]"),
+        ("MACADDR", "MACADDR8", "08:00:2b:01:02:03"),
+        ("BIT(3)", "VARBIT", "101"),
+        ("HSTORE", "TEXT", "a=>b"),
+        ("VECTOR(2)", "JSONB", "[1,2]"),
+        ("TIME", "INTERVAL", "12:30"),
+        ("DATE", "TIMESTAMPTZ", "2027-01-01"),
+        ("TEXT", "POINT", "1, 2.0"),
+        ("TEXT", "INT4RANGE", "[1, 2]"),
+        ("TEXT", "TSVECTOR", "b a"),
+        ("TEXT", "mood", "so so"),
+        ("TEXT[]", "mood[]", "{so so}"),
+        ("TEXT", "pair", '(1,"a b")'),
+    ]
+    server.sql("CREATE TYPE mood AS ENUM ('so so'); CREATE TYPE pair AS (n INT, word TEXT)")
+    values = ", ".join(f"'{value}'" for *_, value in columns)
+    for index, side in enumerate([node, server]):
+        declared = ", ".join(f"c{number} {types[index]}" for number, types in enumerate(columns))
+        side.sql(f"CREATE TABLE t (id INT PRIMARY KEY, {declared})")
+    node.sql(f"INSERT INTO t VALUES (1, {values})")
+    server.sql(f"CREATE TABLE expected (LIKE t); INSERT INTO expected VALUES (1, {values})")
+    server.sql("UPDATE expected SET c1 = '[2027-01-01 09:00Z,)', c9 = '2027-01-01 00:00Z'")
+    create(node, server)
+    assert delivered(node, server, "t::text") == server.sql("SELECT expected::text FROM expected")
+
+
+def test_rows_whose_keys_are_equal_only_there_do_not_overwrite_each_other(node, server):
+    server.sql("CREATE EXTENSION citext")
+    for ours, theirs, keys in [
+        ("CITEXT", "CITEXT", ("Ada", "ada")),
+        ("NUMERIC", "NUMERIC", ("1.0", "1.00")),
+        ("TEXT", "CITEXT", ("Ada", "ada")),
+        ("TEXT", "INT", ("1", "01")),
+    ]:
+        node.sql(f"CREATE TABLE t (k {ours}, n INT); INSERT INTO t VALUES ('{keys[0]}', 1), ('{keys[1]}', 2)")
+        server.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (k {theirs}, n INT); CREATE INDEX ON t (k)")
+        create(node, server, ", key = 'k'")
+        wait_delivered(node)
+        node.sql("UPDATE t SET n = n + 10")
+        expected = server.sql(f"VALUES (11, '{keys[0]}'::{theirs}::text), (12, '{keys[1]}'::{theirs}::text)")
+        assert delivered(node, server, "n, k::text") == expected
         node.sql("DROP TABLE t CASCADE")
 
 

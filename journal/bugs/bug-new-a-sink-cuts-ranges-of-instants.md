@@ -1,13 +1,19 @@
-# A sink cuts ranges of instants
+# A sink cut ranges of instants
 
 **Found by:** a model that tested connectors and clients from outside.
 
 **Showed as:** A `TSTZRANGE` went into a `daterange` or a `tsrange` with no error.
 
-**Cause:** The checks for values that would be cut leave out ranges.
+**Cause:** The checks listed the pairs of types that cut, and trusted every other. So a `NUMRANGE` was also cut by an `int4range`, and a text by a range of times, or by a composite type.
 
-**Fix:** None: there was no time.
+**Fix:** The list is now of the pairs that are known to keep values. For any other, PostgreSQL is asked whether each value comes back the same, and the sink waits before one that does not.
+A range of times is refused for a range of dates, as a timestamp is for a date. To refuse every unknown pair would have ended sinks that lose nothing, such as from `INT4RANGE` to `int8range`.
 
-**Test:** `tests/known_bugs/test_sink_cuts_more.py`, which is expected to fail.
+A text has no type to come back as. For a range of times it is compared as a `tstzrange`, and for a user's composite type or range by its spelling.
+One for an extension's type, such as `geometry`, is still trusted: its usual spelling is not the one that is printed, and we know no wider type to compare in.
 
-**Cost:** None yet.
+The first try stopped a `MACADDR` for a `macaddr8`, which keeps it but can't give it back as text. That type is on the list now.
+
+**Test:** `test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all` in `tests/test_postgres_sink.py`, and the one after it.
+
+**Cost:** One more query a batch for each column of an unknown pair, which was not timed. A text for a composite type is held up if PostgreSQL spells it anew, as `1.5` becomes `1.50`.

@@ -183,10 +183,20 @@ impl Table {
         copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         copy.as_mut().finish().await.map_err(|error| describe(&error))?;
         let measure = self.statements.measure_changes();
-        let (references, added) = futures::try_join!(
+        let has_rivals = async {
+            let has_several = expected[Kind::AfterUpdate as usize] > 1;
+            Ok(has_several && self.run(&self.statements.find_rival_updates()).await? != [0])
+        };
+        let (references, added, has_rivals) = futures::try_join!(
             References::of(&self.client, &self.target.table),
-            Contents::measure(&self.client, &measure)
+            Contents::measure(&self.client, &measure),
+            has_rivals
         )?;
+        // Their rows would all get the values of one of them, and the counts would not show that.
+        if has_rivals {
+            return Err(Error::new(DIVERGED, "PostgreSQL takes the keys of two of the sink's rows for one")
+                .with_hint("Create the sink with a key that tells all rows apart there too."));
+        }
         self.ownership.contents.add(added);
         let passes = &[false, true][..=usize::from(has_null_keys)];
         let changed = match self.apply_copied(passes, &references, Updating::InPlace).await {

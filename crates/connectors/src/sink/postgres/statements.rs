@@ -99,6 +99,13 @@ impl Statements {
         )
     }
 
+    /// Gives a row if two updates have keys that are spelled apart here, and are equal there.
+    pub fn find_rival_updates(&self) -> String {
+        let key = Vec::from_iter(self.key.iter().map(|index| format!("c{index}"))).join(", ");
+        let kind = Kind::AfterUpdate as u8;
+        format!("SELECT FROM pg_temp.deltrie_changes WHERE kind = {kind} GROUP BY {key} HAVING count(*) > 1 LIMIT 1")
+    }
+
     pub fn copy_rows(&self) -> String {
         format!("COPY {} ({}) FROM STDIN", self.table, self.columns.join(", "))
     }

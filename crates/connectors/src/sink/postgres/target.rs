@@ -1,4 +1,6 @@
 //! What PostgreSQL's catalog says of a sink's table, and whether its columns would keep the sink's values as they are.
+//!
+//! Unless a pair of types is known to keep them, each value must come back the same from the column's type.
 
 use arrow::array::StringArray;
 use arrow::datatypes::Field;
@@ -24,7 +26,11 @@ const FIND_COLUMNS: &str = "
         SELECT attname, is_generated, declared, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
             greatest(modifier, typtypmod), is_array OR typtype <> 'd', depth + 1
         FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
-    SELECT DISTINCT ON (attname) * FROM beneath ORDER BY attname, depth DESC";
+    SELECT DISTINCT ON (attname) beneath.*, typname::text, typtype::text
+    FROM beneath JOIN pg_type ON oid = type ORDER BY attname, depth DESC";
+/// These take all of a text, or fail, but for what their modifiers and [`Column::keeps`] say.
+const READ_WHOLE: &str = "text varchar bpchar citext json jsonb xml bool uuid bytea inet cidr macaddr macaddr8 bit varbit \
+    int2 int4 int8 numeric float4 float8 money";
 const MIN_VERSION: i32 = 120_000;
 /// The upper half of the modifier of an interval that has all its fields.
 const ALL_FIELDS: i32 = 0x7fff;
@@ -48,6 +54,9 @@ pub struct Column {
     base: Option<Type>,
     modifier: Option<i32>,
     is_array: bool,
+    /// The name and the `typtype` of what is beneath its domains and arrays.
+    type_name: String,
+    kind: String,
 }
 
 impl Target {
@@ -69,6 +78,8 @@ impl Target {
             base: Type::from_oid(row.get(3)),
             modifier: Some(row.get(4)).filter(|modifier| *modifier >= 0),
             is_array: row.get(5),
+            type_name: row.get(7),
+            kind: row.get(8),
         });
         Ok(Self { table: found.get(1), progress: found.get(2), identity: found.get(3), columns: columns.collect() })
     }
@@ -119,28 +130,70 @@ impl Column {
     }
 
     fn changes(&self, ours: &SqlType, texts: &StringArray) -> Option<String> {
-        let (base, declared) = (self.base.as_ref()?, &self.declared);
-        let differs_as = |wider: &str| format!("v::{declared}::{wider} <> v::{wider}");
-        if matches!(*base, Type::NAME | Type::CHAR) {
-            return Some(differs_as("text"));
-        } else if *base == Type::VARCHAR && self.modifier.is_some() {
-            // Only blanks are cut in silence.
-            let has_blanks = texts.iter().flatten().any(|text| self.is_array || text.ends_with(' '));
-            return has_blanks.then(|| differs_as(if self.is_array { "text[]" } else { "text" }));
-        } else if is_temporal(ours.item().unwrap_or(ours)) {
-            return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string()));
-        }
+        let (item, brackets) = (ours.item().unwrap_or(ours), if self.is_array { "[]" } else { "" });
         // Anything else is read as a text is. It may be spelled anew, but PostgreSQL also passes over the parts of a time that a type has no room for.
-        let (widest, other_parts) = match *base {
-            Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => ("timestamptz", ""),
-            Type::TIME | Type::TIMETZ => ("timetz", "|[0-9][-/][[:alnum:]]+[-/][0-9]"),
-            Type::INTERVAL => ("interval", "|[.][0-9]{6}0*[1-9][0-9]* *([sS,}\"]|$)"),
-            _ => return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string())),
+        let (widest, other_parts) = match &*self.type_name {
+            "name" | "char" => return Some(self.differs_as("text")),
+            "varchar" if self.modifier.is_some() => {
+                // Only blanks are cut in silence.
+                let has_blanks = texts.iter().flatten().any(|text| self.is_array || text.ends_with(' '));
+                return has_blanks.then(|| self.differs_as(&format!("text{brackets}")));
+            }
+            _ if is_temporal(item) || self.base.is_none() => return self.changes_as_ours(ours),
+            "date" | "timestamp" | "timestamptz" => ("timestamptz", ""),
+            "time" | "timetz" => ("timetz", "|[0-9][-/][[:alnum:]]+[-/][0-9]"),
+            "interval" => ("interval", "|[.][0-9]{6}0*[1-9][0-9]* *([sS,}\"]|$)"),
+            "daterange" | "tsrange" | "tstzrange" if is_textual(item) => ("tstzrange", ""),
+            "datemultirange" | "tsmultirange" | "tstzmultirange" if is_textual(item) => ("tstzmultirange", ""),
+            _ => return self.changes_as_ours(ours),
         };
-        let differs = differs_as(&format!("{widest}{}", if self.is_array { "[]" } else { "" }));
+        let differs = match &*self.type_name {
+            // PostgreSQL moves a bound by a day to include or exclude it, which cuts nothing if the text has only days.
+            "daterange" | "datemultirange" => {
+                format!("v ~* ':|[0-9][ t]+[0-9]' AND {}", self.differs_by_text(&format!("{widest}{brackets}")))
+            }
+            _ if widest.ends_with("range") => self.differs_by_text(&format!("{widest}{brackets}")),
+            _ => self.differs_as(&format!("{widest}{brackets}")),
+        };
         Some(format!("{differs} OR v ~ ':[0-9]+[.][0-9]{{6}}0*[1-9]{other_parts}'"))
     }
 
+    /// A condition for that the text `v` would not come back as the same value of `ours`, unless it surely would.
+    fn changes_as_ours(&self, ours: &SqlType) -> Option<String> {
+        let (item, keeps) = (ours.item().unwrap_or(ours), self.keeps(ours, None));
+        if keeps && self.is_known_to_take(item) {
+            None
+        } else if !keeps && !matches!(item, SqlType::Opaque(_)) {
+            Some(self.differs_as(&ours.to_string()))
+        } else if is_textual(item) {
+            Some(format!(r#"translate(v::{}::text, E' "\\', '') <> translate(v, E' "\\', '')"#, self.declared))
+        } else {
+            Some(self.differs_by_text(&ours.to_string()))
+        }
+    }
+
+    fn differs_as(&self, wider: &str) -> String {
+        format!("v::{}::{wider} <> v::{wider}", self.declared)
+    }
+
+    /// The same for types that may have no cast between them, and no equality.
+    fn differs_by_text(&self, wider: &str) -> String {
+        format!("v::{}::text::{wider}::text <> v::{wider}::text", self.declared)
+    }
+
+    /// Whether it takes a value of `ours` whole or not at all, given that it [`Self::keeps`] them.
+    fn is_known_to_take(&self, ours: &SqlType) -> bool {
+        match (&*self.type_name, ours) {
+            (name, _) if self.kind == "e" || READ_WHOLE.split(' ').any(|known| known == name) => true,
+            (name, SqlType::Opaque(own)) => name == &**own,
+            ("date" | "timestamp" | "timestamptz", SqlType::Date | SqlType::Timestamp(_)) => true,
+            ("time" | "timetz", SqlType::Time) | ("interval", SqlType::Interval) => true,
+            // A text means what such a type reads in it. A user's composite type or range may have parts that cut.
+            _ => is_textual(ours) && (self.base.is_some() || self.kind == "b"),
+        }
+    }
+
+    /// False if it has too little room for some values of `ours`, and would not say so.
     fn keeps(&self, ours: &SqlType, our_modifier: Option<i32>) -> bool {
         let ours = ours.item().unwrap_or(ours);
         let (digits, scale) = match *ours {
@@ -168,6 +221,9 @@ impl Column {
                 modifier >> 16 == ALL_FIELDS && our_modifier.unwrap_or(MAX_PRECISION) <= modifier & 0xffff
             }
             (&Type::NAME | &Type::CHAR, _) => false,
+            (&Type::DATE_RANGE | &Type::DATEMULTI_RANGE, _) => {
+                !matches!(ours, SqlType::Opaque(name) if name.starts_with("ts"))
+            }
             _ => true,
         }
     }
@@ -175,6 +231,12 @@ impl Column {
 
 fn is_temporal(ours: &SqlType) -> bool {
     matches!(ours, SqlType::Date | SqlType::Time | SqlType::Timestamp(_) | SqlType::Interval) || is_timetz(ours)
+}
+
+/// Whether its values say nothing of what another type should read in them.
+fn is_textual(ours: &SqlType) -> bool {
+    use SqlType::{Char, Citext, Enum, Json, Jsonb, Text, Varchar};
+    matches!(ours, Text | Varchar | Char | Citext | Enum(_) | Json | Jsonb)
 }
 
 fn is_timetz(ours: &SqlType) -> bool {
