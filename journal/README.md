@@ -610,6 +610,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A pipeline missed a `setval`](bugs/bug-new-a-pipeline-missed-a-setval.md)
 - [A placeholder of pg_dump gave a row](bugs/bug-new-a-placeholder-of-pg-dump-gave-a-row.md)
 - [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)
+- [A portal took a later search path](bugs/bug-new-a-portal-took-a-later-search-path.md)
 - [A PostgreSQL sink could not apply some updates](bugs/bug-new-a-postgres-sink-could-not-apply-some-updates.md)
 - [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A prepared `FETCH` gave values under the wrong names](bugs/bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)

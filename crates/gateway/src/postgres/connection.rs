@@ -25,7 +25,7 @@ use super::interrupt::{Interrupt, Key};
 use super::long_insert;
 use super::lookup::{RecentLookups, Signature, Template};
 use super::rows::{Layout, Rows, describe};
-use super::settings::{Settings, TIME_ZONE};
+use super::settings::{Meaning, Settings};
 use super::statement::Parsed;
 use super::value::decoding_bytes;
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Frame, Request, Subject, Wire, utf8, violation};
@@ -63,6 +63,8 @@ pub struct Connection {
     pub statements: HashMap<String, Arc<Parsed>>,
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
+    /// That of a portal whose statement is being started, if the settings have changed since its `Bind`.
+    starting_portal: Option<Meaning<String>>,
     pub recent_lookups: RecentLookups,
     /// Whether the latest statement is an `INSERT` that leaves the check of its keys to the next.
     pub is_in_batch: bool,
@@ -81,7 +83,7 @@ pub struct Portal {
 }
 
 pub enum Progress {
-    Bound,
+    Bound(Meaning<String>),
     Suspended(Rows),
     Finished,
 }
@@ -118,6 +120,7 @@ impl Connection {
             transaction,
             statements,
             portals,
+            starting_portal: None,
             recent_lookups,
             is_in_batch: false,
             temporary: None,
@@ -199,16 +202,27 @@ impl Connection {
 
     /// Hands the settings to the parts that act on them.
     pub fn apply_settings(&mut self) {
-        if self.settings.chosen(TIME_ZONE).unwrap_or("UTC") != self.session.zone().name() {
-            self.session.set_zone(self.settings.zone());
+        let meaning = self.starting_portal.as_ref().map_or_else(|| self.settings.meaning(), Meaning::borrowed);
+        if meaning.zone.unwrap_or("UTC") != self.session.zone().name() {
+            self.session.set_zone(meaning.zone());
         }
-        let path = self.settings.chosen("search_path").map(|path| sql::SearchPath::parse(path, &self.caller.name));
+        let path = meaning.path.map(|path| sql::SearchPath::parse(path, &self.caller.name));
         let mut path = path.unwrap_or_default();
         path.temporary = self.temporary.as_ref().map(|it| it.id_and_name.clone());
         self.session.set_path(path);
         self.session.unenforced = self.settings.unenforced();
         self.transaction.set_lock_timeout(self.settings.limit("lock_timeout"));
         self.wire.mute(self.settings.muted_severities());
+    }
+
+    /// Has a portal's statement mean what it did at its `Bind`, and gives what held before. That is to be put back.
+    pub fn use_meaning(&mut self, meaning: Option<Meaning<String>>) -> Option<Meaning<String>> {
+        let meaning = meaning.filter(|it| it.borrowed() != self.settings.meaning());
+        let before = std::mem::replace(&mut self.starting_portal, meaning);
+        if before != self.starting_portal {
+            self.apply_settings();
+        }
+        before
     }
 
     fn put_ready(&mut self) {
@@ -421,7 +435,7 @@ impl Connection {
             parsed,
             parameters,
             formats: bind.result_formats,
-            progress: Progress::Bound,
+            progress: Progress::Bound(self.settings.meaning().kept()),
             savepoints_made,
             _memory,
         };
@@ -491,7 +505,12 @@ impl Connection {
                 self.wire.put(EmptyQueryResponse::new());
                 return Ok(());
             }
-            Progress::Bound => self.execute(&portal.parsed, &portal.parameters, is_last).await?,
+            Progress::Bound(meaning) => {
+                let before = self.use_meaning(Some(meaning));
+                let outcome = self.execute(&portal.parsed, &portal.parameters, is_last).await;
+                self.use_meaning(before);
+                outcome?
+            }
             Progress::Suspended(rows) => {
                 self.begin_statement(rows.is_endless())?;
                 Outcome::Rows(rows)

@@ -382,13 +382,17 @@ impl Connection {
     /// A query that has been bound is a cursor, and so must not see the changes that come before its first `Execute`.
     async fn open_bound_queries(&mut self) -> Result<()> {
         let waiting = |(name, portal): (&String, &Portal)| {
-            (!name.is_empty() && matches!(portal.progress, Progress::Bound)).then(|| name.clone())
+            (!name.is_empty() && matches!(portal.progress, Progress::Bound(_))).then(|| name.clone())
         };
         for name in Vec::from_iter(self.portals.iter().filter_map(waiting)) {
             let Some(mut portal) = self.portals.remove(&name) else { continue };
-            if let Some(query @ Statement::Query(_)) = &portal.parsed.statement {
-                portal.progress =
-                    Progress::Suspended(Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await?);
+            if let Some(query @ Statement::Query(_)) = &portal.parsed.statement
+                && let Progress::Bound(meaning) = &portal.progress
+            {
+                let before = self.use_meaning(Some(meaning.clone()));
+                let rows = Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await;
+                self.use_meaning(before);
+                portal.progress = Progress::Suspended(rows?);
             }
             self.portals.insert(name, portal);
         }

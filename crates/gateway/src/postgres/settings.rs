@@ -109,6 +109,29 @@ pub struct Settings {
     announced: Chosen,
 }
 
+/// The settings that say what a statement's names and times mean. Each is `None` unless the connection has set it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Meaning<Text> {
+    pub zone: Option<Text>,
+    pub path: Option<Text>,
+}
+
+impl Meaning<&str> {
+    pub fn zone(&self) -> Zone {
+        self.zone.map_or_else(Zone::default, |name| Zone::parse(name).expect("a zone's name is valid"))
+    }
+
+    pub fn kept(&self) -> Meaning<String> {
+        Meaning { zone: self.zone.map(String::from), path: self.path.map(String::from) }
+    }
+}
+
+impl Meaning<String> {
+    pub fn borrowed(&self) -> Meaning<&str> {
+        Meaning { zone: self.zone.as_deref(), path: self.path.as_deref() }
+    }
+}
+
 #[derive(Clone, Default)]
 struct Values {
     in_force: Chosen,
@@ -248,8 +271,8 @@ impl Settings {
         duration(self.current.in_force.get(name)?).filter(|limit| !limit.is_zero())
     }
 
-    pub fn zone(&self) -> Zone {
-        self.chosen(TIME_ZONE).map_or_else(Zone::default, |name| Zone::parse(name).expect("a zone's name is valid"))
+    pub fn meaning(&self) -> Meaning<&str> {
+        Meaning { zone: self.chosen(TIME_ZONE), path: self.chosen("search_path") }
     }
 
     pub fn unenforced(&self) -> Unenforced {
@@ -331,7 +354,7 @@ pub fn check_header(name: &str, value: &str) -> Result<()> {
     let holds = match setting.rule {
         Rule::Free => true,
         Rule::SearchPath => sql::SearchPath::parse(value, "public").schemas().all(|schema| schema == sql::PUBLIC),
-        Rule::TimeZone => asked.zone().is_utc(),
+        Rule::TimeZone => asked.meaning().zone().is_utc(),
         _ => asked.value(setting) == setting.initial,
     };
     let refusal = Error::unsupported(format!("on this port, a {name} other than {}", setting.initial));
