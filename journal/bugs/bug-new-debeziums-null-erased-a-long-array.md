@@ -17,8 +17,13 @@ We then asked Debezium 3.7.1 for the cases that this left, and it lost an array 
 We first estimated the row's small values from the event, and took the last case for hopeless, since the row may have shrunk. But every update after an array was moved out lacks it, so our table has the very row from which it was moved.
 Any array but an empty one is now doubted if that row had over 1.8 kB. Columns that we don't have count as they are in the event.
 
-**Still open:** The long value is in a column that the source leaves out, and the event no longer has it at that length. Or a table has a lowered `toast_tuple_target`, and its row was short when the array was written. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables, or of saving a size with every row.
+**Still open:** The long value is in a column that the source leaves out, and the event no longer has it at that length. Or a table has a lowered `toast_tuple_target`, and its row was short when the array was written. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables.
 `UPDATE ... SET n = 2` and `UPDATE ... SET v = NULL` gave the same `before` and `after`. A table of ordinary storage gives the same insertion, so the earlier events don't tell either.
+We looked once more, on PostgreSQL 15, and saved sizes would not be enough either. Two tables got a row with 3.2 kB of text and 14 floats, and the text was then cut to one letter. One had it as `STORAGE MAIN`.
+Their rows were then equal, so a snapshot of Debezium's is the same for both. Yet at `SET n = 2` the log of one had the array, and that of the other `unchanged-toast-datum`, which Debezium sends as it does `SET n = 2, v = NULL`.
+So a topic that starts with such a snapshot has two meanings, whatever a source remembers. Only to stop at every array that becomes NULL would always be right.
+Where the topic has the long row, we could save that the source has seen one. We did not: every source that leaves out a long text would then stop at a true NULL, for the sake of the few whose text is of `STORAGE MAIN`.
+
 Two other limits are in the message itself. Debezium's default turns an interval into microseconds, so `1 day` and `24 hours` are the same bytes. Without a schema, so are 1.00 and 10.0, and only the declared column gives the scale.
 
 **Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/test_kafka_decoding.py`, and the four after it. What is open is in `tests/known_bugs/test_debezium.py`.

@@ -77,6 +77,10 @@ impl Server {
         self.connect_with(|socket| self.sign_in(socket)).await
     }
 
+    pub fn silence_limit(&self) -> Duration {
+        self.config.get_tcp_user_timeout().copied().unwrap_or(SILENCE_LIMIT)
+    }
+
     /// Opens a socket for `sign_in`. The two share one time limit.
     pub async fn connect_with<T, F>(&self, sign_in: impl FnOnce(Box<dyn Socket>) -> F) -> Result<T>
     where
@@ -94,8 +98,7 @@ impl Server {
             return Ok(Box::new(UnixStream::connect(path).await.map_err(unreachable)?));
         }
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await.map_err(unreachable)?;
-        let limit = self.config.get_tcp_user_timeout().copied().unwrap_or(SILENCE_LIMIT);
-        socket.set_nodelay(true).and_then(|()| limit_silence(&socket, limit)).map_err(unreachable)?;
+        socket.set_nodelay(true).and_then(|()| limit_silence(&socket, self.silence_limit())).map_err(unreachable)?;
         let mut tls = self.tls.clone();
         if self.is_default_mode && socket.peer_addr().map_err(unreachable)?.ip().to_canonical().is_loopback() {
             tls.mode = SslMode::Prefer;

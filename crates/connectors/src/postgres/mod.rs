@@ -4,4 +4,4 @@ mod connect;
 mod connection_string;
 pub mod source;
 
-pub use connect::{connect, describe, password_in};
+pub use connect::{CONNECTION_FAILURE, Server, connect, describe, password_in};

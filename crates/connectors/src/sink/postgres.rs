@@ -7,8 +7,11 @@
 
 mod owner;
 mod references;
+mod silence;
 mod statements;
 mod target;
+
+use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, StringArray};
 use arrow::compute::nullif;
@@ -20,13 +23,14 @@ use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use self::owner::{Contents, Ownership};
 use self::references::References;
+use self::silence::Watch;
 use self::statements::{KINDS, Kind, Statements, Updating};
 use self::target::Target;
 use super::pairs::{Pair, Pairs};
 use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
 use crate::options::Options;
-use crate::postgres::{connect, describe};
+use crate::postgres::{Server, describe};
 use crate::task::Task;
 
 const NULL: &[u8] = b"\\N";
@@ -37,7 +41,7 @@ const CLASHES: [SqlState; 2] = [SqlState::new(b"23505"), SqlState::new(b"23P01")
 
 pub(crate) struct Table {
     client: Client,
-    options: Options,
+    watch: Arc<Watch>,
     /// It checks a snapshot's doubtful values. Its rows may refer to each other, and so must all be in one `COPY`.
     /// It must not touch the table, or it could wait behind someone who waits for the first.
     second_client: Option<Client>,
@@ -81,7 +85,8 @@ impl Table {
         options.allow(&["connection", "table", "key", QUOTA_OPTION, REPLACE_OPTION])?;
         let key = columns.unique_key(options)?;
         let name = options.require("table")?;
-        let client = connect(options).await?;
+        let server = Server::of(options)?;
+        let client = server.connect().await?;
         let target = Target::find(&client, name).await?;
         let statements = Statements::new(&target, columns, &key);
         let client = Self::prepared(client, &statements.prepare()).await?;
@@ -89,7 +94,7 @@ impl Table {
         let width = columns.schema.fields().len();
         Ok(Self {
             client,
-            options: options.clone(),
+            watch: Arc::new(Watch { server, writer: ownership.writer.clone() }),
             second_client: None,
             target,
             ownership,
@@ -151,10 +156,13 @@ impl Table {
     }
 
     /// Until then the connection takes no statement.
-    async fn end_snapshot_copy(&mut self) -> Result<()> {
+    async fn end_snapshot(&mut self, time: Time) -> Result<()> {
+        self.snapshot_copy(time).await?;
         if let Some(mut copy) = self.snapshot.take() {
             copy.as_mut().finish().await.map_err(|error| describe(&error))?;
         }
+        self.second_client = None;
+        self.ownership.contents = Contents::measure(&self.client, &self.statements.measure()).await?;
         Ok(())
     }
 
@@ -304,7 +312,7 @@ impl Destination for Table {
             if self.target.doubt(field, texts).is_some() {
                 if step.is_snapshot && self.second_client.is_none() {
                     self.second_client =
-                        Some(Self::prepared(connect(&self.options).await?, statements::SETTINGS).await?);
+                        Some(Self::prepared(self.watch.server.connect().await?, statements::SETTINGS).await?);
                 }
                 self.target.check_values(self.second_client.as_ref().unwrap_or(&self.client), field, texts).await?;
             }
@@ -325,32 +333,31 @@ impl Destination for Table {
             }
         }
         if step.is_snapshot {
-            let copy = self.snapshot_copy(step.time).await?;
-            copy.send(lines.into()).await.map_err(|error| describe(&error))?;
+            let watch = self.watch.clone();
+            let send =
+                async { self.snapshot_copy(step.time).await?.send(lines.into()).await.map_err(|it| describe(&it)) };
+            watch.over(send).await?;
         }
         Ok(())
     }
 
     async fn end_time(&mut self, step: Step) -> Result<()> {
-        let pairs = self.pairs.take();
+        let (pairs, watch) = (self.pairs.take(), self.watch.clone());
         if step.is_snapshot {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
-            self.snapshot_copy(step.time).await?;
-            self.end_snapshot_copy().await?;
-            self.second_client = None;
-            self.ownership.contents = Contents::measure(&self.client, &self.statements.measure()).await?;
-            return Ok(());
+            return watch.over(self.end_snapshot(step.time)).await;
         }
         match pairs {
-            Some(pairs) => self.apply(step.time, pairs).await,
+            Some(pairs) => watch.over(self.apply(step.time, pairs)).await,
             None => Ok(()),
         }
     }
 
     async fn commit(&mut self, time: Time) -> Result<()> {
-        self.advance(time).await?;
+        let watch = self.watch.clone();
+        watch.over(self.advance(time)).await?;
         self.in_transaction = false;
-        self.run("COMMIT").await.map(drop)
+        watch.over(self.run("COMMIT")).await.map(drop)
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Ownership {
     /// With the open transaction's changes.
     pub contents: Contents,
     /// Names this connection, and no other.
-    writer: String,
+    pub writer: String,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
