@@ -4,6 +4,9 @@ import json
 import random
 
 import psycopg
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
 import pytest
 from harness import deltrie
 
@@ -27,6 +30,26 @@ def write(path, *lines):
 
 def numbers(db):
     return [n for (n,) in db.execute("SELECT n::int FROM t ORDER BY 1")]
+
+
+@pytest.mark.parametrize("count", [5, 1000])
+@pytest.mark.parametrize("step", [1, -1], ids=["same order", "reversed"])
+@pytest.mark.parametrize("formats", ["csv jsonl", "jsonl parquet", "parquet csv"])
+def test_the_same_rows_in_another_format_are_not_doubled(db, load, tmp_path, formats, step, count):
+    def save(name, format, rows):
+        path = tmp_path / f"{name}.{format}"
+        if format == "jsonl":
+            return write(path, *map(json.dumps, rows))
+        {"csv": pa.csv.write_csv, "parquet": pa.parquet.write_table}[format](pa.Table.from_pylist(rows), path)
+        return path
+
+    db.execute("CREATE TABLE t (n INT, note TEXT)")
+    rows, (first, second) = [{"n": n, "note": f"note {n}"} for n in range(count)], formats.split()
+    load(save("a", first, rows))
+    assert "--label" in load(save("a", second, rows[::step]), status=1)
+    assert numbers(db) == list(range(count))
+    load(save("retracted", second, [row | {"_diff": -1} for row in rows]))
+    assert numbers(db) == []
 
 
 def test_a_load_into_a_table_with_a_random_default_is_finished_and_not_doubled(db, load, tmp_path):
@@ -319,6 +342,24 @@ def test_a_file_is_known_without_its_column_that_was_dropped(db, load, tmp_path,
     for day in (2, 1):
         load(write(tmp_path / f"{day}.csv", "n,day", *(f"{n},{day}" for n in range(count)[::-1])), status=2 - day)
     assert len(numbers(db)) == 2 * count
+
+
+@pytest.mark.parametrize("count", [10, 2000])
+@pytest.mark.parametrize("change", ["type", "corrected", "other rows"])
+def test_a_file_is_known_without_its_column_though_another_has_changed(db, load, tmp_path, change, count):
+    db.execute("CREATE TABLE t (gone INT, n INT, price INT)")
+    load(write(tmp_path / "a.csv", "gone,n,price", *(f"{n * 7},{n},{n % 5}" for n in range(count))))
+    db.execute("ALTER TABLE t DROP gone, ALTER price TYPE DEC(9, 2)")
+    rows = {
+        "type": [f"{n},{n % 5}.00" for n in range(count)],
+        "corrected": [f"{n},{n % 5 if n % 10 else 9}" for n in range(count)],
+        "other rows": [f"{n},{n % 5}" for n in range(count // 20, count + 1)],
+    }[change]
+    again = write(tmp_path / "b.csv", "n,price", *random.Random(1).sample(rows, len(rows)))
+    assert "--label" in load(again, status=1)
+    assert numbers(db) == list(range(count))
+    db.execute("UPDATE t SET price = -1")
+    load(again)
 
 
 @pytest.mark.parametrize("count", [10, 2000])

@@ -11,6 +11,7 @@ mod earlier;
 mod former;
 mod fragments;
 mod likeness;
+mod remains;
 mod shapes;
 mod shingles;
 mod sketch;
@@ -30,6 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use self::earlier::EarlierLoads;
 use self::likeness::Likeness;
 pub use self::likeness::Likenesses;
+use self::shapes::Shared;
 pub use self::sketch::SKETCH;
 use super::Definition;
 use super::digest::checksum;
@@ -159,6 +161,7 @@ impl<'a> Loads<'a> {
     pub async fn begin(
         &mut self,
         file: &File,
+        first: &FirstRow,
         load: &Load,
         Likenesses { exact: likenesses, sketch, shape, contents, fragment, fragments }: Likenesses,
         emptied: Option<u64>,
@@ -199,13 +202,18 @@ impl<'a> Loads<'a> {
                 );
             }
         }
-        ensure!(
-            !self.had_in_former_shape(&contents, &shape, &mut marks).await?
-                || !is_new
-                || file.load.is_some()
-                || emptied.is_some(),
-            "a file with the same values was loaded before a column was dropped or renamed. {MAY_DOUBLE}"
-        );
+        let shared = self.shared_with_former_shapes(&contents, &shape, &mut marks).await?;
+        if shared != Shared::Nothing && is_new && file.load.is_none() && emptied.is_none() {
+            let earlier = "was loaded before a column was dropped or renamed";
+            ensure!(shared == Shared::Lead, "a file with the same values {earlier}. {MAY_DOUBLE}");
+            let alike = format!("a file with some of its values {earlier}");
+            let has_most = self.has_most(&file.input, first, &contents.probed_rows).await;
+            ensure!(
+                !has_most
+                    .with_context(|| format!("{alike}. {MAY_DOUBLE}. The table could not be searched for them"))?,
+                "{alike}, and the table has most of its rows. {MAY_DOUBLE}"
+            );
+        }
         for other in fragments.into_iter().filter(|other| is_new && other.load != own) {
             let Some(loaded_at) = self.began_at(&self.name_of(other.load)).await? else { continue };
             if Some(loaded_at) <= emptied || other.is_overruled && other.is_mostly_seen() {

@@ -153,7 +153,7 @@ async fn load(
         true => Likenesses::default(),
         false => Likenesses::of(input, &table, options, loads.label, loads.fragments(input).await?)?,
     };
-    loads.begin(file, &load, likenesses, emptied).await?;
+    loads.begin(file, &first_row, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
     let sent = loads.sent_before_alter(cluster, file, &first_row, &load, sent).await?;
     let outdated = time::outdated_rows(&mut cluster.client(0), &load.name, &table, &first_row.given, sent).await?;

@@ -171,7 +171,7 @@ impl Loads<'_> {
 
 impl FirstRow {
     /// What is true of the table's rows that have the values which the file gives in `row`.
-    fn condition_for(&self, row: &RecordBatch) -> Result<String> {
+    pub(super) fn condition_for(&self, row: &RecordBatch) -> Result<String> {
         let mut conditions = vec!["true".to_owned()];
         for (field, value) in row.schema_ref().fields().iter().zip(row.columns()) {
             if field.name() == sql::DIFF || self.lacks(field.name()) {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
+use arrow::datatypes::Int64Type;
 use bytes::BytesMut;
 use connectors::format::position_of;
 use gateway::text::Dialect;
@@ -12,6 +13,7 @@ use sql::Relation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::fragments::{Fragment, Sample};
+use super::remains::{KEPT_VALUES, Least, PROBED_ROWS};
 use super::shapes::{Contents, Shape};
 use super::shingles::Shingles;
 use super::sketch::Sketch;
@@ -31,6 +33,8 @@ const SHORT_FILE_ROWS: usize = 2 * SHINGLE_ROWS;
 const SHORT_SHINGLE_ROWS: usize = 3;
 /// The cluster remembers so many of each sample.
 const MARKED_SHINGLES: usize = 4;
+/// So many columns whose values hardly repeat lead to a file by a few of those.
+const TELLING_COLUMNS: usize = 3;
 
 pub struct Likeness {
     /// Names the marks of all files that have it.
@@ -64,7 +68,9 @@ impl Likenesses {
     ) -> Result<Self> {
         let options = Options { is_quiet: true, ..options.clone() };
         let hash = |rows: RecordBatch, name: Option<&std::ffi::OsStr>| {
-            let columns = values(&rows, |name| !options.ignores(name))?;
+            let counts = position_of(rows.schema_ref(), sql::DIFF).filter(|at| are_ones(rows.column(*at)));
+            let counts = counts.map(|at| rows.schema_ref().field(at).name().as_str());
+            let columns = values(&rows, |name| !options.ignores(name) && Some(name) != counts)?;
             anyhow::Ok(xxh3_128(format!("{name:?} {label:?} {:?} {columns:?}", partition(input)).as_bytes()))
         };
         let mut likenesses = Vec::new();
@@ -74,14 +80,16 @@ impl Likenesses {
         let seed = seed(label, input);
         let (mut sketch, mut sample, mut is_whole) = (Sketch::with_seed(seed), Sample::default(), true);
         let (mut first_rows, mut sum_of_rows) = (BTreeMap::new(), 0u64);
-        let mut column_sums = vec![0; table.signed_schema().fields().len()];
+        let mut columns = vec![ColumnHashes::default(); table.signed_schema().fields().len()];
+        let mut probed = Least::<PROBED_ROWS>::default();
         for part in read::parts(&input.path, input.format, &input.partitions, table, &options)? {
             // The load will stop there, and say why.
             let Ok(read::Part { rows, .. }) = part else {
                 (end, is_whole) = (None, false);
                 break;
             };
-            for RowHashes { alone: hash, ordered, named } in row_hashes(&rows, table, &options, &mut column_sums)? {
+            for RowHashes { alone: hash, ordered, named } in row_hashes(&rows, table, &options, &mut columns)? {
+                probed.add(named, sampled);
                 sampled += 1;
                 sketch.add_row(hash, named, ordered);
                 sample.add_row(ordered);
@@ -128,10 +136,16 @@ impl Likenesses {
                 }
             }));
         }
-        let shape = Shape::of(table, |at| column_sums[at] != 0);
+        let shape = Shape::of(table, |at| columns[at].sum != 0);
         let whole = |kind: &str, sum: u64| xxh3_64_with_seed(format!("{kind} {sampled} {sum}").as_bytes(), seed);
-        let columns = column_sums.into_iter().filter(|sum| *sum != 0 && sampled >= SHORT_SHINGLE_ROWS);
-        let mut contents = Contents { rows: None, columns: columns.map(|sum| whole("column", sum)).collect() };
+        columns.retain(|column| column.sum != 0 && sampled >= SHORT_SHINGLE_ROWS);
+        let telling = columns.iter().filter(|column| column.least.are_telling()).take(TELLING_COLUMNS);
+        let mut contents = Contents {
+            rows: None,
+            columns: columns.iter().map(|it| (whole("column", it.sum), it.least.are_varied())).collect(),
+            pairs: telling.flat_map(|column| column.least.pairs(seed)).collect(),
+            probed_rows: probed.rows(),
+        };
         // A sketch of so few rows proves little. So do rows that mostly repeat.
         if sampled <= SHORT_FILE_ROWS && first_rows.len() >= SHORT_SHINGLE_ROWS.max((3 * sampled).div_ceil(4)) {
             let hash = xxh3_128(format!("{label:?} {:?} {first_rows:?}", partition(input)).as_bytes());
@@ -150,6 +164,11 @@ impl Likenesses {
     }
 }
 
+fn are_ones(counts: &ArrayRef) -> bool {
+    let counts = sql::convert(counts, &sql::SqlType::Int64);
+    counts.is_ok_and(|counts| counts.as_primitive::<Int64Type>().iter().all(|count| count == Some(1)))
+}
+
 /// How many rows to compare at one end: `most`, and as many as a file may have had that was too short for a shingle.
 fn lengths(least: usize, most: usize) -> impl Iterator<Item = usize> {
     (least..most.min(SHINGLE_ROWS)).chain([most])
@@ -166,8 +185,20 @@ struct RowHashes {
     named: u64,
 }
 
-/// Also adds the hash of each value to the sum for its column of the table.
-fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mut [u64]) -> Result<Vec<RowHashes>> {
+/// Of the values that a file has for one of the table's columns.
+#[derive(Clone, Default)]
+struct ColumnHashes {
+    sum: u64,
+    least: Least<KEPT_VALUES>,
+}
+
+/// Also adds the hash of each value to those of its column.
+fn row_hashes(
+    rows: &RecordBatch,
+    table: &Relation,
+    options: &Options,
+    seen: &mut [ColumnHashes],
+) -> Result<Vec<RowHashes>> {
     let (mut hashes, dialect) = (vec![RowHashes::default(); rows.num_rows()], Dialect::csv());
     let (mut scratch, mut text, targets) = (BytesMut::new(), BytesMut::new(), table.signed_schema());
     let columns = rows.schema_ref().fields().iter().map(|field| field.name()).zip(rows.columns());
@@ -176,12 +207,13 @@ fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mu
     columns.sort_by_key(|(target, _)| *target);
     for (target, values) in columns {
         let name = target.map_or(0, |at| xxh3_64(targets.field(at).name().as_bytes()));
-        let column = [as_printable(values)?];
+        let (column, has_counts) = ([as_printable(values)?], target == Some(table.schema.fields().len()));
         for (row, RowHashes { alone, ordered, named }) in hashes.iter_mut().enumerate() {
             text.clear();
             dialect.put_row(&column, row, 0, &mut scratch, &mut text);
             // A NULL is an empty line. It must not count, since a part may have nothing else in its column.
-            if text.len() <= 1 {
+            // Nor must a count of 1, which a file means without saying so.
+            if text.len() <= 1 || has_counts && text == b"1\n"[..] {
                 continue;
             }
             let value = xxh3_64(&text);
@@ -189,7 +221,8 @@ fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mu
             if let Some(at) = target {
                 *ordered = xxh3_64_with_seed(&value.to_le_bytes(), *ordered);
                 *named = named.wrapping_add(xxh3_64_with_seed(&value.to_le_bytes(), name));
-                sums[at] = sums[at].wrapping_add(value);
+                seen[at].sum = seen[at].sum.wrapping_add(value);
+                seen[at].least.add(value, row);
             }
         }
     }

@@ -46,8 +46,22 @@ fn width_of(id: u64) -> u64 {
 pub struct Contents {
     /// Of the rows of a file that is too short for its sketch to prove much.
     pub rows: Option<u64>,
-    /// Of the values of each column that has any, in the table's order.
-    pub columns: Vec<u64>,
+    /// Of the values of each column that has any, in the table's order, and whether they are varied enough to be a lead.
+    pub columns: Vec<(u64, bool)>,
+    /// Of two values of one column, which is a lead too, and whether it gets a mark.
+    pub pairs: Vec<(u64, bool)>,
+    /// The numbers of the rows that are looked for after a lead.
+    pub probed_rows: BTreeSet<usize>,
+}
+
+/// What a file shares with those of former shapes.
+#[derive(PartialEq)]
+pub enum Shared {
+    Nothing,
+    /// Enough to look for its [remains](super::remains).
+    Lead,
+    /// One had just its values, or more columns beside them.
+    Everything,
 }
 
 impl Loads<'_> {
@@ -62,30 +76,37 @@ impl Loads<'_> {
         Ok(!names.all(|(name, _)| all.any(|other| other == name)))
     }
 
-    /// Whether a file of a former shape was loaded with these `contents`, or with more columns beside them. Adds the `marks`
-    /// by which later files find this one.
-    pub(super) async fn had_in_former_shape(
+    /// Also adds the `marks` by which later files find this one.
+    pub(super) async fn shared_with_former_shapes(
         &mut self,
-        Contents { rows, columns }: &Contents,
+        Contents { rows, columns, pairs, .. }: &Contents,
         shape: &Shape,
         marks: &mut BTreeMap<String, u64>,
-    ) -> Result<bool> {
+    ) -> Result<Shared> {
         let (table, own_id) = (self.table, shape.id());
         let mark_of = |hash: &u64| table.mark(&format!("{SKETCH}whole {hash:016x}"));
-        let own = rows.iter().chain(columns.iter().take(MARKED_COLUMNS)).map(mark_of);
-        let found = set_numbers(&mut self.client, &own.clone().map(|mark| (mark, 0)).collect(), true).await?;
-        marks.extend(own.map(|mark| (mark, own_id)));
+        let columns = &columns[..columns.len().min(MARKED_COLUMNS)];
+        let whole = rows.iter().chain(columns.iter().map(|(hash, _)| hash));
+        let only_asking = whole.clone().chain(pairs.iter().map(|(hash, _)| hash)).map(|hash| (mark_of(hash), 0));
+        let found = set_numbers(&mut self.client, &only_asking.collect(), true).await?;
+        let marked = whole.chain(pairs.iter().filter(|(_, is_marked)| *is_marked).map(|(hash, _)| hash));
+        marks.extend(marked.map(|hash| (mark_of(hash), own_id)));
         marks.extend(self.marks_of_shape(own_id).zip(shape.filled.clone()));
 
         let id_of = |hash| found.get(&mark_of(hash)).map(|(id, _)| *id).filter(|id| *id > 0);
-        let of_columns: Option<Vec<_>> = columns.iter().take(MARKED_COLUMNS / 2).map(id_of).collect();
+        let of_columns: Option<Vec<_>> = columns.iter().take(MARKED_COLUMNS / 2).map(|(hash, _)| id_of(hash)).collect();
         let wider = of_columns.into_iter().flatten().filter(|id| width_of(*id) > width_of(own_id));
-        for id in BTreeSet::from_iter(rows.iter().filter_map(id_of).chain(wider)) {
-            if self.is_former(id, shape).await? {
-                return Ok(true);
+        let same = BTreeSet::from_iter(rows.iter().filter_map(id_of).chain(wider));
+        let leads = columns.iter().filter(|(_, are_varied)| *are_varied).chain(pairs);
+        let leads = BTreeSet::from_iter(leads.filter_map(|(hash, _)| id_of(hash)));
+        for (ids, shared) in [(same, Shared::Everything), (leads, Shared::Lead)] {
+            for id in ids {
+                if self.is_former(id, shape).await? {
+                    return Ok(shared);
+                }
             }
         }
-        Ok(false)
+        Ok(Shared::Nothing)
     }
 
     fn marks_of_shape(&self, id: u64) -> impl Iterator<Item = String> {
