@@ -4,10 +4,10 @@
 
 **Showed as:** After an enum had got a label, `ADD COLUMN` or replacing the view ended its subscribers.
 
-**Cause:** The test has its finder's reading of the code.
+**Cause:** A subscriber's scan has the labels of the time when it began. Two comparisons took those for a part of the type: that of a column with its next version, and that of the query with what its text means now.
 
-**Fix:** None: there was no time.
+**Fix:** Columns are compared without their labels. The scan keeps its own in the next version, since its constants were ranked by them, and the new ones would have `stage >= 'new'` pass other rows. Where labels differ, the query is bound again by its own names before it is compared.
 
-**Test:** `tests/known_bugs/test_subscribers_and_labels.py`, which is expected to fail.
+**Test:** `tests/test_subscribers_and_labels.py`.
 
-**Cost:** None yet.
+**Cost:** One more planning for such a subscriber at each later change of names.

@@ -264,6 +264,11 @@ impl SqlType {
         }
     }
 
+    /// Whether it is an enum or an array of one.
+    pub fn is_of_enum(&self) -> bool {
+        self.item().unwrap_or(self).as_enum().is_some()
+    }
+
     pub fn as_enum(&self) -> Option<&EnumType> {
         if let Self::Enum(own) = self { Some(own) } else { None }
     }

@@ -266,8 +266,16 @@ impl Following {
         // `None` if the query means nothing.
         let is_same = |naming| {
             let (request, catalog, own) = (self.request.clone(), catalog.clone(), self.meaning.scan.clone());
+            let own_naming = Naming::at(self.names_at);
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
+                    // A new label changes a query's expressions, and not its meaning.
+                    Ok(other) if own.has_other_labels(&other.scan) => {
+                        Ok(Some(request.bind(&catalog.named_as(own_naming)).is_ok_and(|Meaning { scan, .. }| {
+                            scan.relation().lineage == own.relation().lineage
+                                && scan.is_same_query(&catalog, &other.scan)
+                        })))
+                    }
                     Ok(other) => Ok(Some(own.is_same_query(&catalog, &other.scan))),
                     Err(error) if error.sqlstate == SqlState::OUT_OF_MEMORY => Err(error),
                     Err(_) => Ok(None),

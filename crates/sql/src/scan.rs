@@ -373,7 +373,11 @@ impl Scan {
             };
             columns[position].id = version.counterpart(&self.relation, position).ok_or_else(lost)?;
         }
-        let new = version.scalar_columns();
+        let mut new = version.scalar_columns();
+        // An enum keeps the labels by which the expressions' constants were ranked.
+        for used in with_used(&Columns::new(), self.scalars()).into_iter().filter(|it| it.data_type.is_of_enum()) {
+            new[columns[used.id].id].data_type = used.data_type;
+        }
         let moved = |scalar: &Scalar| {
             scalar.rewrite(&|part| match columns.get(part.as_column()?.id) {
                 Some(column) => Some(new[column.id].scalar()),
@@ -392,6 +396,26 @@ impl Scan {
         };
         self.relation.lineage == other.relation.lineage
             && expressions(self).is_some_and(|own| Some(own) == expressions(other))
+    }
+
+    /// Whether an enum that both use has got a label between the making of this and that of `other`.
+    pub fn has_other_labels(&self, other: &Self) -> bool {
+        let enums = |scan: &Self| {
+            let mut types = BTreeSet::new();
+            for scalar in scan.scalars() {
+                scalar.any(&mut |part| {
+                    types.extend(Some(part.data_type()).filter(SqlType::is_of_enum));
+                    false
+                });
+            }
+            types
+        };
+        let theirs = enums(other);
+        enums(self).iter().any(|own| theirs.iter().any(|it| it != own && it.is_same_but_for_labels(own)))
+    }
+
+    fn scalars(&self) -> impl Iterator<Item = &Scalar> {
+        self.request.outputs.iter().map(|(_, output)| output).chain([&self.request.filter])
     }
 
     /// Whether it only gives columns of a table as they are stored, so that every build gives the same.

@@ -245,7 +245,7 @@ impl Relation {
         let own = self.position_of(version.column_ids[position])?;
         let (ours, theirs) = (self.schema.field(own), version.schema.field(position));
         let is_same = self.form != Form::View || ours.name() == theirs.name();
-        (is_same && crate::SqlType::of_field(ours).or_plain_text() == crate::SqlType::of_field(theirs).or_plain_text())
-            .then_some(own)
+        let [ours, theirs] = [ours, theirs].map(|field| crate::SqlType::of_field(field).or_plain_text());
+        (is_same && ours.is_same_but_for_labels(&theirs)).then_some(own)
     }
 }
