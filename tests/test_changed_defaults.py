@@ -1,14 +1,24 @@
 """A retraction that lacks a column whose default has been altered is refused, as it could miss its row."""
 
+import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer, deltrie
 from random_ddl.trial import copy
 
 
-@pytest.mark.parametrize(("added", "change"), [("INT DEFAULT 5", "DROP DEFAULT"), ("INT", "SET DEFAULT 5")])
+@pytest.mark.parametrize(
+    ("added", "change"),
+    [
+        ("INT DEFAULT 5", "DROP DEFAULT"),
+        ("INT", "SET DEFAULT 5"),
+        ("REAL DEFAULT 0.1", "TYPE DOUBLE PRECISION"),
+        ("INT DEFAULT 1", "TYPE BIGINT USING c * 100"),
+        ("INT", "TYPE five"),
+    ],
+)
 def test_a_producer_needs_a_column_to_retract_once_its_default_has_changed(cluster, db, added, change):
-    db.execute("CREATE TABLE t (a BIGINT)")
+    db.execute("CREATE DOMAIN five AS INT DEFAULT 5; CREATE TABLE t (a BIGINT)")
     with Producer(cluster[1], "t") as producer:
         producer.write(1, {"a": [1, 2], "_diff": [1, 1]})
         db.execute(f"ALTER TABLE t ADD c {added}")
@@ -27,6 +37,70 @@ def test_a_default_that_is_the_same_or_outside_the_key_hinders_no_retraction(clu
     db.execute(f"ALTER TABLE t ALTER c SET DEFAULT {default}")
     with Producer(cluster[1], "t") as producer:
         producer.write(1, {"a": [1], "_diff": [-1]})
+    assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+def write(db, way, *rows):
+    if way == "insert":
+        db.execute(f"INSERT INTO t (a, _diff) VALUES {', '.join(map(str, rows))}")
+        return
+    with db.cursor().copy("COPY t (a, _diff) FROM STDIN") as sent:
+        for row in rows:
+            sent.write_row(row)
+
+
+@pytest.mark.parametrize("way", ["insert", "copy"])
+@pytest.mark.parametrize(
+    ("column", "change"),
+    [
+        ("INT DEFAULT 5", "SET DEFAULT 6"),
+        ("INT", "SET DEFAULT 6"),
+        ("INT", "TYPE BIGINT USING coalesce(c, 0)"),
+        ("INT", "TYPE BIGINT USING a"),
+        ("NUMERIC(5, 1) DEFAULT 1.26", "TYPE NUMERIC(6, 2)"),
+        ("TIMESTAMPTZ DEFAULT now()", "SET NOT NULL"),
+    ],
+)
+def test_a_statement_that_leaves_out_such_a_column_retracts_only_its_own_rows(db, way, column, change):
+    db.execute(f"CREATE TABLE t (a BIGINT, c {column})")
+    write(db, way, (1, 1))
+    db.execute(f"ALTER TABLE t ALTER c {change}")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="a retraction needs"):
+        write(db, way, (4, 1), (1, -1))
+    write(db, way, (2, 1), (3, 1), (2, -1))
+    assert db.execute("SELECT a, _diff FROM signed_rows('t') ORDER BY a").fetchall() == [(1, 1), (3, 1)]
+    db.execute("INSERT INTO t (a, c, _diff) SELECT a, c, -1 FROM t")
+    assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+def test_an_insert_may_ask_for_the_present_default(db):
+    db.execute("CREATE TABLE t (a INT, c INT DEFAULT 5); ALTER TABLE t ALTER c SET DEFAULT 6")
+    db.execute("INSERT INTO t VALUES (1)")
+    db.execute("INSERT INTO t (a, c, _diff) VALUES (1, DEFAULT, -1)")
+    assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+@pytest.mark.parametrize(
+    ("column", "change"),
+    [
+        ("INT DEFAULT 1", "TYPE BIGINT"),
+        ("INT DEFAULT 1", "TYPE BIGINT USING c::BIGINT"),
+        ("INT DEFAULT 1", "TYPE NUMERIC(9, 2)"),
+        ("INT DEFAULT 1", "SET DEFAULT '1'"),
+        ("INT", "TYPE BIGINT USING c * 100"),
+        ("INT", "SET DEFAULT NULL"),
+        ("TIMESTAMP", "TYPE TIMESTAMPTZ"),
+        ("VARCHAR(3) DEFAULT 'new'", "TYPE TEXT"),
+        ("stage DEFAULT 'new'", "TYPE TEXT"),
+        ("positive", "TYPE BIGINT"),
+    ],
+)
+def test_a_change_that_keeps_rows_and_default_together_hinders_no_retraction(db, column, change):
+    db.execute("CREATE TYPE stage AS ENUM ('new'); CREATE DOMAIN positive AS INT CHECK (VALUE > 0)")
+    db.execute(f"CREATE TABLE t (a BIGINT, c {column})")
+    write(db, "insert", (1, 1))
+    db.execute(f"ALTER TABLE t ALTER c {change}")
+    write(db, "insert", (1, -1))
     assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
 
 

@@ -10,6 +10,31 @@ SKIPPING = "SELECT setval('s', (SELECT last_value + 5 FROM s)); COMMIT; INSERT I
 CASES = {
     "prepared_citext": (USERS + "; PREPARE p {} AS DELETE FROM t WHERE name = $1; EXECUTE p('ann')", "", "(CITEXT)"),
     "prepared_char": (USERS + "; PREPARE p (CHAR(3)) AS DELETE FROM t WHERE code = $1; EXECUTE p('{}')", "x", "x  "),
+    "prepared_domain": (
+        USERS + "; CREATE DOMAIN base AS {}; CREATE DOMAIN d AS base;"
+        "PREPARE p (d) AS DELETE FROM t WHERE code = $1; EXECUTE p('x  ')",
+        "CHAR(3)",
+        "VARCHAR(3)",
+    ),
+    "prepared_name": (
+        USERS + "; CREATE DOMAIN d AS NAME; PREPARE p ({}) AS DELETE FROM t WHERE code = $1; EXECUTE p('x  ');"
+        "ALTER TABLE t DROP code",
+        "d",
+        "pg_catalog.name",
+    ),
+    "prepared_digits": (
+        ("CREATE DOMAIN d AS NUMERIC(5, 1); CREATE TABLE t (n NUMERIC); INSERT INTO t VALUES (1.3);"
+        "PREPARE p ({}) AS DELETE FROM t WHERE n = $1; EXECUTE p(1.26)"),
+        "d",
+        "NUMERIC(5, 1)",
+    ),
+    "prepared_enum": (
+        ("CREATE TYPE e AS ENUM ('z', 'a'); CREATE TABLE t (value e, is_less BOOL);"
+        "PREPARE p (e) AS INSERT INTO t VALUES ($1, $1 < 'a'); EXECUTE p('z'); DELETE FROM t WHERE is_less;"
+        "ALTER TYPE e ADD VALUE 'm' {} 'a'; EXECUTE p('m')"),
+        "BEFORE",
+        "AFTER",
+    ),
     "own_setval": (f"{SETTING}; {SKIPPING}", "READ COMMITTED", "REPEATABLE READ"),
     "is_called": (
         "CREATE SEQUENCE s; SELECT setval('s', 500, {}); CREATE TABLE t AS SELECT last_value, is_called FROM s",

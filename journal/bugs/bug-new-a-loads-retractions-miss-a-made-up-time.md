@@ -12,7 +12,7 @@ A run now takes a time only once its first batch has been converted. It shares t
 
 A model that attacked the fix added such a column while a load was stopped, and a retraction then missed a row of the first run. A load now records from which row on it has had its present defaults, and earlier rows are not its own.
 
-An `INSERT` that names `_diff` still takes its defaults, as any does. With `DEFAULT current_date` that is a way to retract today's row.
+An `INSERT` that names `_diff` [got the same check later](bug-new-a-retraction-got-a-changed-default.md).
 
 The new tests also showed that a load could not pass `CHECK (seen > '2020-01-01')` on such a column, since its first row was tried at time 0. That is mended.
 

@@ -63,7 +63,7 @@ pub use statement::{
 pub use statement::{Command, DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{printable, quote_identifier, quote_literal, spelled, with_name};
-pub use types::text_type;
+pub use types::DeclaredParameter;
 pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.

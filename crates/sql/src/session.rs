@@ -48,6 +48,7 @@ use crate::kernel::{convert, text_bytes};
 use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
+use crate::types::DeclaredParameter;
 use crate::{
     Catalog, Error, Kind, Moment, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement,
     Unenforced, Verb, Write, Zone, ast, types,
@@ -194,6 +195,11 @@ impl Session {
         binder
     }
 
+    /// What `PREPARE` means by declaring a parameter so.
+    pub fn declared_parameter(&self, catalog: &Catalog, spelled: &crate::ast::DataType) -> Result<DeclaredParameter> {
+        Planning::Statement.run(|| self.binder(catalog).declared_parameter(spelled))
+    }
+
     pub fn path(&self) -> &SearchPath {
         &self.path
     }
@@ -219,6 +225,7 @@ impl Session {
     }
 
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
+        let declared = &Vec::from_iter(declared.iter().map(|it| Some(catalog.with_present_labels(it.as_ref()?))))[..];
         let mut binder = self.binder(catalog);
         binder.declared_types = declared;
         // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
@@ -409,6 +416,11 @@ impl Prepared {
     /// Whether it is an `INSERT` that must fail if one of its primary keys exists. [`Self::write`] does not check that.
     pub fn needs_new_keys(&self) -> bool {
         self.effects.needs_new_keys
+    }
+
+    /// The columns that an `INSERT` lists, if it can retract rows. It must then pass [`crate::OwnRetractions`].
+    pub fn signed_columns(&self) -> Option<&[String]> {
+        self.effects.signed_columns.as_deref()
     }
 
     /// Whether it has `FOR UPDATE`.

@@ -26,7 +26,8 @@ pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
 pub(crate) use spelling::{
-    Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_option, with_top_quoted,
+    Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_column_replaced, with_option,
+    with_top_quoted,
 };
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 use sqlparser::dialect::PostgreSqlDialect;

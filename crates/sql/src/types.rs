@@ -207,11 +207,11 @@ pub fn can_be_hidden(name: &str) -> bool {
     name == "citext" || SqlType::opaque(name).is_some()
 }
 
-/// The type that is `spelled`, if it is one of the plain texts. A query's constants don't tell those apart.
-pub fn text_type(spelled: &ast::DataType) -> Option<SqlType> {
-    // It is stored as a `VARCHAR`, but compared as a `TEXT`.
-    let is_name = spelled.to_string().eq_ignore_ascii_case("name");
-    Declared::of(spelled, Edition::CURRENT).ok().map(|it| it.data_type()).filter(|it| it.is_text() && !is_name)
+/// A parameter as `PREPARE` declares it.
+pub struct DeclaredParameter {
+    pub data_type: SqlType,
+    /// The type that its values are rounded to, in SQL. As in PostgreSQL, only a domain's digits count.
+    pub rounded_to: Option<String>,
 }
 
 /// The type of a parameter that a client declares so.

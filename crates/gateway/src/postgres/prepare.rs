@@ -5,7 +5,6 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use session::pg_types::postgres_type;
 use sql::{Error, Prepared, Result, SqlState, SqlType, Statement, WrittenName, ast};
 
 use super::connection::Connection;
@@ -15,18 +14,11 @@ use super::statement::Parsed;
 impl Connection {
     pub async fn prepare(&mut self, name: String, types: &[ast::DataType], body: &ast::Statement) -> Result<()> {
         self.check_room_for_statement(&name)?;
-        let declared =
-            self.plan_row(types.iter().map(|data_type| format!("NULL::{data_type}")).collect()).await?.schema();
-        let types = types.iter().zip(&declared.fields()[1..]);
-        let types = Vec::from_iter(types.map(|(it, field)| sql::text_type(it).unwrap_or(SqlType::of_field(field))));
-        let oids = Vec::from_iter(types.iter().map(|it| postgres_type(it).oid()));
+        let catalog = self.interrupt.guard(&mut self.wire, Box::pin(self.transaction.catalog())).await?;
+        let types = types.iter().map(|spelled| self.session.declared_parameter(&catalog, spelled));
+        let types = types.collect::<Result<_>>()?;
         let (statement, syntax_bytes) = sql::budget::measured(|| Statement::to_prepare(body));
-        let mut parsed = Parsed::new(Some(statement?), &oids);
-        // It has no number of its own.
-        let is_citext = |it: &SqlType| *it.item().unwrap_or(it) == SqlType::Citext;
-        for (declared, own) in parsed.declared.iter_mut().zip(types).filter(|(_, own)| is_citext(own)) {
-            *declared = Some(own);
-        }
+        let mut parsed = Parsed::with_types(statement?, types);
         Box::pin(self.find_types(&mut parsed)).await?;
         parsed.memory = Some(self.frontend.charge(syntax_bytes + parsed.plan_bytes())?);
         self.statements.insert(name, Arc::new(parsed));
@@ -53,9 +45,10 @@ impl Connection {
                 let message = format!("wrong number of parameters for prepared statement \"{name}\"");
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
-            let typed = arguments.iter().zip(&parsed.parameter_types);
-            let texts = typed.map(|(value, own)| {
+            let typed = arguments.iter().zip(&parsed.parameter_types).enumerate();
+            let texts = typed.map(|(index, (value, own))| {
                 let own = session::pg_types::sql_type(own).unwrap_or(SqlType::Text).or_plain_text();
+                let own = parsed.rounded_to.get(index).cloned().flatten().unwrap_or_else(|| own.to_string());
                 format!("({})::{own}::TEXT", sql::printable(value))
             });
             let plan = self.plan_row(Vec::from_iter(texts)).await?;

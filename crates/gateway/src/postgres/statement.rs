@@ -9,7 +9,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
 use session::pg_types::{postgres_type, sql_type};
-use sql::{Catalog, Error, Prepared, Result, Session, SqlType, Statement};
+use sql::{Catalog, DeclaredParameter, Error, Prepared, Result, Session, SqlType, Statement};
 
 use super::value::decode_parameter;
 use super::wire::{Bind, Format, Formats};
@@ -22,6 +22,8 @@ pub struct Parsed {
     /// The columns that the client has been told to expect.
     pub schema: Option<SchemaRef>,
     pub declared: Vec<Option<SqlType>>,
+    /// The types that `EXECUTE` rounds its arguments to, in SQL.
+    pub rounded_to: Vec<Option<String>>,
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
     pub size_bytes: usize,
@@ -48,6 +50,7 @@ impl Parsed {
             parameter_types,
             schema: None,
             declared,
+            rounded_to: Vec::new(),
             declared_oids: parameter_oids.to_vec(),
             described: Vec::new(),
             memory: None,
@@ -57,6 +60,20 @@ impl Parsed {
             uses: BTreeMap::new(),
             plan: Mutex::default(),
         }
+    }
+
+    /// One of `PREPARE`, which names its parameters' types.
+    pub fn with_types(statement: Statement, types: Vec<DeclaredParameter>) -> Self {
+        let oids = Vec::from_iter(types.iter().map(|it| postgres_type(&it.data_type).oid()));
+        let mut parsed = Self::new(Some(statement), &oids);
+        for (declared, DeclaredParameter { data_type, rounded_to }) in parsed.declared.iter_mut().zip(types) {
+            // A type with no number of its own travels as a text.
+            if postgres_type(data_type.item().unwrap_or(&data_type)) == Type::TEXT {
+                *declared = Some(data_type);
+            }
+            parsed.rounded_to.push(rounded_to);
+        }
+        parsed
     }
 
     pub fn count_uses(&mut self, text: &str) {

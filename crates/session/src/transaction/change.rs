@@ -79,7 +79,11 @@ impl Transaction {
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
         }
+        let written_rows = changes.batches.iter().map(RecordBatch::num_rows).sum();
         changes.batches.into_iter().try_for_each(|batch| self.keep(table, batch, plan.needs_new_keys()))?;
+        if let Some(given) = plan.signed_columns() {
+            self.require_own_retractions(table, written_rows, |name| given.iter().any(|it| it == name))?;
+        }
         Ok((changes.rows, changes.returned))
     }
 

@@ -26,6 +26,8 @@ pub struct Effects {
     pub reads_sequence: bool,
     /// What a write needs on its own table, beside `SELECT`.
     pub privileges: Vec<Privilege>,
+    /// The columns that an `INSERT` lists, if `_diff` is among them.
+    pub signed_columns: Option<Vec<String>>,
     pub row_change: Option<RowChange>,
     pub plain_insert: Option<PlainInsert>,
 }

@@ -2,8 +2,8 @@
 
 use super::Binder;
 use crate::statement::{parse_type, span_of};
-use crate::types::Declared;
-use crate::{Error, Object, Result, WrittenName, ast};
+use crate::types::{Declared, DeclaredParameter};
+use crate::{Error, Object, Result, SqlType, WrittenName, ast};
 
 impl<'a> Binder<'a> {
     /// The type of a cast, which could not enforce a domain's constraints.
@@ -17,6 +17,22 @@ impl<'a> Binder<'a> {
             }
             (declared, _) => Ok(declared),
         }
+    }
+
+    /// A parameter has the type that a cast would give it.
+    pub fn declared_parameter(&mut self, spelled: &ast::DataType) -> Result<DeclaredParameter> {
+        let declared = self.declared(spelled)?;
+        let Some(domain) = self.declared_for_column(spelled)?.1 else {
+            // It is stored as a `VARCHAR`, but compared as a `TEXT`.
+            let is_name = matches!(declared, Declared::Varchar(_)) && crate::types::short_name(spelled) == "name";
+            let data_type = if is_name { SqlType::Text } else { declared.data_type() };
+            return Ok(DeclaredParameter { data_type, rounded_to: None });
+        };
+        let base = &domain.domain().expect("it is a domain").base;
+        let own = self.in_domain(domain, |binder| binder.declared_parameter(&parse_type(base)?))?;
+        let is_rounded = declared.precision().is_some()
+            || matches!(own.data_type.item().unwrap_or(&own.data_type), SqlType::Decimal(..));
+        Ok(DeclaredParameter { rounded_to: own.rounded_to.or(is_rounded.then(|| base.clone())), ..own })
     }
 
     /// Also gives the domain that it is, if it is one.

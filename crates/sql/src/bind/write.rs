@@ -205,6 +205,7 @@ impl Binder<'_> {
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
         self.effects.privileges = to_insert(&table, names_diff);
+        self.effects.signed_columns = names_diff.then(|| columns.iter().map(column_name).collect()).transpose()?;
         let updates = on_conflict.is_some_and(|clause| clause.action != ast::OnConflictAction::DoNothing);
         self.effects.privileges.extend(updates.then_some(Privilege::Update));
         let has_value = |at| targets.iter().position(|&it| it == at).is_some_and(has_no_default);

@@ -4,6 +4,8 @@
 //! [successor](super::succession), to which whoever runs the statement must carry the rows. Only this module
 //! interprets the actions: it gives each column the [`Fill`] that its values then come from.
 
+mod other_default;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -470,7 +472,7 @@ impl Draft<'_> {
             if self.has_default_of_its_type(&TableColumn { data_type: data_type.clone(), ..column.clone() }));
         let typed_default =
             self.typed_default(&column).filter(|it| it != "NULL" || !gains_default || self.has_written_null(&column));
-        let former_default = column.default.clone();
+        let former = column.clone();
         let new = &mut self.table.columns[position];
         match (action, sequence) {
             (
@@ -526,9 +528,10 @@ impl Draft<'_> {
             (ColumnAction::DropIdentity { if_exists: true }, None) => {}
             (_, None) => return wrong("is not an identity column"),
         }
-        if matches!(action, ColumnAction::SetDefault(_)) && self.catalog.version() >= repr::Version::SECOND {
-            let new = &mut self.table.columns[position];
-            new.had_other_default |= new.default != former_default && (former_default.is_some() || type_has_default);
+        if self.catalog.version() >= repr::Version::SECOND
+            && self.gives_other_default(&former, &self.table.columns[position], action)
+        {
+            self.table.columns[position].had_other_default = true;
         }
         Ok(())
     }

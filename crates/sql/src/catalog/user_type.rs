@@ -174,6 +174,15 @@ impl Catalog {
         Ok((depends_on.into_iter().collect(), Body::Domain(Domain { inputs: Some(inputs.into()), ..domain })))
     }
 
+    /// `data_type`, with the labels that its enum has by now, if it is of one.
+    pub(crate) fn with_present_labels(&self, data_type: &SqlType) -> SqlType {
+        if !data_type.is_of_enum() {
+            return data_type.clone();
+        }
+        let mut types = self.objects.values().filter_map(|it| it.as_enum()).flat_map(|it| [it.clone(), it.array()]);
+        types.find(|it| it.is_same_but_for_labels(data_type)).unwrap_or_else(|| data_type.clone())
+    }
+
     /// Fails if its columns list too many labels, and more than those of the `earlier` catalog did.
     pub(super) fn check_room_for_labels(&self, earlier: &Self) -> Result<()> {
         let listed_bytes = |catalog: &Self| -> usize {

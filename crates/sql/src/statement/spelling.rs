@@ -230,5 +230,10 @@ pub fn names_column(expression: &str, column: &str) -> bool {
 }
 
 pub fn with_column_renamed(expression: &str, old: &str, new: &str) -> String {
-    spliced(expression, uses_of(expression, old).into_iter().map(|span| (span, spelled(new))).collect())
+    with_column_replaced(expression, old, &spelled(new))
+}
+
+/// `value` is in SQL.
+pub fn with_column_replaced(expression: &str, column: &str, value: &str) -> String {
+    spliced(expression, uses_of(expression, column).into_iter().map(|span| (span, value.to_owned())).collect())
 }
