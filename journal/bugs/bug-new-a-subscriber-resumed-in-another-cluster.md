@@ -16,6 +16,8 @@
 
 So every full fix refuses or changes a documented program.
 
+That list is complete. Let two clusters, which know nothing of each other, each give the time T to a client, as the test has them do by `current_tick()`. The second gets `AFTER T`. Its own state and the request are the same whichever client sends it, so it serves both or neither, and it must serve its own. A fix must therefore keep any two clusters from ever giving the same time. A cluster that answers within N ms has one of every N milliseconds, so of any N + 1 busy clusters two share a time. With longer times, released programs no longer get milliseconds.
+
 A cluster takes even times with its first backup, and a restore gives its cluster the others than the backup's. The choice is an entry of the catalog, so it outlasts coordinators. We also weighed keeping to a parity only while that costs no wait. But then the bug returns just when both clusters are busiest.
 
 **With only a time the bug is still open** between unrelated clusters, between two copies, and for a copy that was made from a dump. Any reader can make a dump, and that should not slow the cluster.
