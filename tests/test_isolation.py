@@ -262,6 +262,37 @@ def test_a_create_leaves_the_time_that_the_client_was_told(cluster, db, level):
     assert db.execute("SELECT * FROM copied").fetchall() == []
 
 
+@pytest.mark.parametrize("kind", ["TABLE", "TEMP TABLE"])
+def test_a_create_does_not_move_the_snapshot(cluster, db, kind):
+    db.execute("CREATE TABLE seen (a INT); CREATE TABLE scans (a INT)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("SELECT * FROM seen")
+    cluster[1].sql("INSERT INTO scans VALUES (1)")
+    db.execute(f"CREATE {kind} own (a INT)")
+    db.execute("INSERT INTO own VALUES (2)")
+    assert db.execute("SELECT * FROM scans UNION ALL SELECT * FROM own").fetchall() == [(2,)]
+    db.execute("COMMIT")
+    assert db.execute("SELECT * FROM own").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("create", ["TABLE IF NOT EXISTS later (a INT)", "VIEW v AS SELECT * FROM later", "TABLE c AS SELECT * FROM later"])
+def test_a_create_may_build_on_what_is_later_than_the_snapshot(cluster, db, create):
+    db.execute("CREATE TABLE seen (a INT)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM seen")
+    cluster[1].sql("CREATE TABLE later (a INT)")
+    db.execute(f"CREATE {create}")
+    assert db.execute("SELECT * FROM later").fetchall() == []
+    db.execute("COMMIT")
+
+
+def test_a_migration_that_has_read_before_its_lock_copies_all_rows(cluster, db):
+    db.execute("CREATE TABLE seen (a INT); CREATE TABLE scans (a INT)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM seen")
+    cluster[1].sql("INSERT INTO scans VALUES (1)")
+    db.execute("LOCK TABLE scans; CREATE TABLE copied AS SELECT * FROM scans; DROP TABLE scans; COMMIT")
+    assert db.execute("SELECT * FROM copied").fetchall() == [(1,)]
+
+
 @pytest.mark.parametrize("rows", ["(1, 5)", "(1, 5), (2, 5)"])
 @pytest.mark.parametrize(
     "other, action", [("DELETE FROM top", "NOTHING"), ("UPDATE top SET n = 1", "UPDATE SET n = 5 WHERE top.n < 5")]

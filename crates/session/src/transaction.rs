@@ -115,6 +115,8 @@ struct State {
     now: Option<Time>,
     /// Whether `reading` is older than a change that this transaction has made to the catalog.
     catalog_changed: bool,
+    /// Whether that change needs something which `reading` lacks.
+    builds_on_later: bool,
     /// Whether a statement may have shown or stored the time of `reading`.
     has_told_time: bool,
     /// Kept only at the levels that repeat reads.
@@ -133,6 +135,8 @@ struct State {
     lock: Option<Lock>,
     /// Whether it has locked anything but the `redefined`.
     has_locked_rows: bool,
+    /// Whether it has said `LOCK TABLE`.
+    has_locked_tables: bool,
     /// The tables that it has locked to drop, rename or alter them.
     redefined: LockSet,
     read_tables: BTreeSet<RelationId>,
@@ -405,7 +409,7 @@ impl Transaction {
     /// The time that the statement now running reads.
     pub async fn reading(&mut self) -> Result<Arc<Reading>> {
         if std::mem::take(&mut self.state.catalog_changed) {
-            self.extend_snapshot().await?;
+            Box::pin(self.fit_snapshot_to_changes()).await?;
         }
         if let Some(reading) = &self.state.reading {
             return self.with_staged(reading.clone()).await;
@@ -425,6 +429,23 @@ impl Transaction {
     pub fn restart(&mut self, now: Option<Time>) {
         self.roll_back();
         self.state.now = now;
+    }
+
+    /// After a change to the catalog. The snapshot stays unless the change builds on something later, or the transaction is a
+    /// migration: what that copies from a table that it has locked should not lack the rows since some earlier read.
+    async fn fit_snapshot_to_changes(&mut self) -> Result<()> {
+        self.require_of_snapshot(|_| true);
+        let must_move = std::mem::take(&mut self.state.builds_on_later) || self.state.has_locked_tables;
+        if must_move || !self.state.redefined.is_empty() { self.extend_snapshot().await } else { Ok(()) }
+    }
+
+    /// Notes that a change builds on something later than the snapshot, unless that has the earlier changes and `is_enough`.
+    pub fn require_of_snapshot(&mut self, is_enough: impl FnOnce(&Arc<Catalog>) -> bool) {
+        let Some(snapshot) = self.state.reading.as_ref().filter(|_| self.has_fixed_time()) else { return };
+        // The session's may have been committed just for this change.
+        let snapshot = Arc::new(snapshot.with_temporary_schemas_of(&self.node.known_catalog()));
+        self.state.builds_on_later |= !self.preview(snapshot.catalog()).is_ok_and(|catalog| is_enough(&catalog));
+        self.state.reading = Some(snapshot);
     }
 
     /// Moves to the latest time if the transaction would have gone just the same had it begun then. Otherwise it stays,
@@ -570,8 +591,8 @@ impl Transaction {
         self.keep(table, signed, needs_new_keys)
     }
 
-    /// For the end of a `COPY` or an ingest, which has written the last `rows` of `table`. Fails if one of them is a
-    /// retraction that has got this transaction's time from a default, and whose row is not of this transaction.
+    /// For the end of an `INSERT`, a `COPY` or an ingest, which has written the last `rows` of `table`. Fails if one of them is a
+    /// retraction that has got a default which varies, and whose row is not of this transaction.
     pub fn require_own_retractions(
         &self,
         table: &Relation,

@@ -72,6 +72,7 @@ impl Connection {
     async fn create_as(&mut self, statement: &Alter, parameters: &[ScalarValue]) -> Result<String> {
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let (create, insert) = self.session.table_of_query(&catalog, statement)?;
+        self.transaction.require_of_snapshot(|catalog| self.session.table_of_query(catalog, statement).is_ok());
         let steps_before = self.transaction.deferred_count();
         self.change_catalog(Change::Relation(self.caller.signed(create)), false).await?;
         match insert.filter(|_| self.transaction.deferred_count() > steps_before) {

@@ -152,6 +152,17 @@ impl Reading {
         &self.catalog
     }
 
+    /// The same reading, with the temporary schemas of a `later` catalog.
+    pub fn with_temporary_schemas_of(&self, later: &Catalog) -> Self {
+        Self {
+            serving: self.serving.clone(),
+            catalog: Arc::new(self.catalog.with_temporary_schemas_of(later)),
+            hold: self.hold.clone(),
+            staged: self.staged.clone(),
+            ..*self
+        }
+    }
+
     /// The same reading, but for `tables`, which it has as of `later` and with what is staged. Their claim keeps that readable.
     pub fn with_staged(&self, tables: &[RelationId], later: &Self) -> Self {
         Self {

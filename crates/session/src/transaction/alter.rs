@@ -139,12 +139,15 @@ impl Transaction {
         change: &Change,
         add: impl FnOnce(&mut Deferred) -> Result<Vec<Notice>>,
     ) -> Result<Vec<Notice>> {
-        // What is copied into a new table should not lack the rows since some earlier read.
         if let Change::Relation(_) = change {
             self.state.catalog_changed = self.has_fixed_time();
         }
         let (steps_before, charged_bytes) = (self.state.deferred.len(), self.deferred_bytes());
         let notices = add(&mut self.state.deferred)?;
+        // `IF NOT EXISTS` may have found what the snapshot lacks.
+        if self.state.catalog_changed && self.state.deferred.len() == steps_before {
+            self.require_of_snapshot(|catalog| change.apply(catalog).is_ok_and(|altered| altered.catalog.is_none()));
+        }
         let more_bytes = self.deferred_bytes() - charged_bytes;
         if more_bytes > 0 && self.memory.try_grow(more_bytes).is_err() {
             self.state.deferred.truncate(steps_before);
@@ -210,6 +213,7 @@ impl Transaction {
                 return tables.into_iter().try_for_each(|table| self.note_use(table));
             }
             self.waits.lock(&mut self.state, wanted.clone(), if_locked).await?;
+            self.state.has_locked_tables = true;
             locked = wanted;
         }
     }

@@ -31,6 +31,15 @@ impl Catalog {
         seen
     }
 
+    /// This catalog, with the temporary schemas that a `later` one has gained. They are empty here.
+    pub fn with_temporary_schemas_of(&self, later: &Self) -> Self {
+        let mut catalog = self.clone();
+        for (id, _) in later.schemas().filter(|(_, name)| is_temporary(name)) {
+            catalog.objects.entry(id).or_insert_with(|| later.objects[&id].clone());
+        }
+        catalog
+    }
+
     /// Those of some schemas, and of all that is in them.
     fn ids_in(&self, is_wanted: impl Fn(&str) -> bool) -> BTreeSet<RelationId> {
         let relations = self.definitions.values().map(|it| (it.id, it.name.schema.as_str()));
