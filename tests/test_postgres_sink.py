@@ -201,6 +201,20 @@ def test_a_column_of_another_type_takes_what_it_can_hold(node, server):
     assert delivered(node, server, "t::text") == server.sql("SELECT expected::text FROM expected")
 
 
+def test_a_column_that_is_replaced_by_one_that_cuts_gets_no_value(node, server):
+    for side in node, server:
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY, v TIMESTAMP)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql("ALTER TABLE t ADD other INT")
+    node.sql("INSERT INTO t VALUES (1, NULL)")
+    assert delivered(node, server) == [(1, None, None)]
+    server.sql("ALTER TABLE t ADD w DATE; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v")
+    node.sql("INSERT INTO t VALUES (2, '2027-01-01 09:30')")
+    eventually(lambda: "would round or cut 2027" in failure(node))
+    assert server.sql("SELECT id FROM t") == [(1,)]
+
+
 def test_rows_whose_keys_are_equal_only_there_do_not_overwrite_each_other(node, server):
     server.sql("CREATE EXTENSION citext")
     for ours, theirs, keys in [

@@ -125,7 +125,7 @@ impl Table {
         if self.run(&format!("{begin}{}", self.ownership.advance(time))).await?.last() != Some(&1) {
             return Err(Error::new(
                 node::SUPERSEDED,
-                "another writer has taken over the table, or it has been replaced or rewritten",
+                "another writer has taken over the table, or it has been replaced, altered or rewritten",
             ));
         }
         Ok(())

@@ -28,6 +28,7 @@ pub struct Ownership {
     destination: String,
     /// The condition that it, and each of its partitions, has the file that it had. `TRUNCATE` gives them others.
     has_same_files: String,
+    has_same_columns: String,
     files_digest: String,
     /// With the open transaction's changes.
     pub contents: Contents,
@@ -88,6 +89,7 @@ impl Ownership {
             progress: progress.clone(),
             destination,
             has_same_files,
+            has_same_columns: target.has_same_columns.clone(),
             files_digest: now.get(0),
             contents: Contents::default(),
             writer,
@@ -236,11 +238,11 @@ impl Ownership {
 
     /// Changes one row, unless this writer has been replaced, or the table has.
     pub fn advance(&self, time: Time) -> String {
-        let Self { progress, destination, has_same_files, writer, files_digest, .. } = self;
+        let Self { progress, destination, has_same_files, has_same_columns, writer, files_digest, .. } = self;
         let Contents { rows, checksum } = self.contents;
         format!(
             "UPDATE {progress} SET time = {}, writer = '{writer},{files_digest},{rows},{checksum}'
-                WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files}",
+                WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files} AND {has_same_columns}",
             time.0
         )
     }

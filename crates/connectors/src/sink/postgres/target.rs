@@ -44,6 +44,8 @@ pub struct Target {
     /// Tells it from another table of its name.
     pub identity: String,
     pub columns: Vec<Column>,
+    /// The condition that it still has just these.
+    pub has_same_columns: String,
 }
 
 pub struct Column {
@@ -70,7 +72,15 @@ impl Target {
         if found.get::<_, i32>(4) < MIN_VERSION {
             return Err(Error::unsupported("a sink into PostgreSQL 11 or earlier"));
         }
-        let columns = client.query(FIND_COLUMNS, &[&found.get::<_, Oid>(0)]).await.map_err(|error| describe(&error))?;
+        let id: Oid = found.get(0);
+        // It is taken first, so that a change while the columns are read shows later.
+        let digest = format!(
+            "(SELECT md5(coalesce(array_agg((attnum, attname, atttypid, atttypmod) ORDER BY attnum)::text, ''))
+                FROM pg_attribute WHERE attrelid = {id} AND attnum > 0 AND NOT attisdropped)"
+        );
+        let now = client.query_one(&format!("SELECT {digest}"), &[]).await.map_err(|error| describe(&error))?;
+        let has_same_columns = format!("{digest} = '{}'", now.get::<_, &str>(0));
+        let columns = client.query(FIND_COLUMNS, &[&id]).await.map_err(|error| describe(&error))?;
         let columns = columns.iter().map(|row| Column {
             name: row.get(0),
             is_generated: row.get(1),
@@ -81,7 +91,13 @@ impl Target {
             type_name: row.get(7),
             kind: row.get(8),
         });
-        Ok(Self { table: found.get(1), progress: found.get(2), identity: found.get(3), columns: columns.collect() })
+        Ok(Self {
+            table: found.get(1),
+            progress: found.get(2),
+            identity: found.get(3),
+            columns: columns.collect(),
+            has_same_columns,
+        })
     }
 
     /// Fails if a column would round or cut a value in silence. One that is too small for a value says so by itself.
