@@ -195,6 +195,28 @@ def test_a_long_array_is_not_lost_when_debezium_gives_its_row_another_key(node, 
     assert node.sql("SELECT * FROM s") == [(2 if is_sent else 1, array)]
 
 
+def test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array(node, broker):
+    topic, columns = broker.topic(), "id INT PRIMARY KEY, until DATE, route FLOAT8[]"
+    node.sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({topic.options}, envelope = 'debezium', expires_at = 'until')")
+    topic.send({"op": "c", "after": {"id": 1, "until": 1, "route": [0.5] * 999}})
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:1'"))
+    eventually(lambda: not node.sql("SELECT id FROM s"), what="a sweep")
+    node.sql("ALTER SOURCE s SET (round = true)")
+    topic.send({"op": "u", "before": None, "after": {"id": 1, "until": 99_999, "route": None}})
+    done = "SELECT error FROM system.sources WHERE position = '0:2' OR state = 'stopped'"
+    assert "may stand for" in str(eventually(lambda: node.sql(done)))
+    assert node.sql("SELECT id FROM s") == []
+
+
+@pytest.mark.parametrize(("length", "is_full"), [(99, False), (999, True), (999, False)])
+def test_an_unknown_row_may_have_a_null_array_unless_its_column_has_had_one_that_is_left_out(read, length, is_full):
+    old, new = ({"id": 2, "n": n, "v": None} for n in (1, 2))
+    events = [{"op": "c", "after": {"id": 1, "n": 1, "v": [0.5] * length}}]
+    events.append({"op": "u", "before": old if is_full else None, "after": new})
+    error = read("id INT PRIMARY KEY, n INT, v FLOAT8[]", events, envelope="debezium")
+    assert error is None if length == 99 or is_full else "may stand for" in error
+
+
 def test_debezium_may_send_whole_rows_twice(node, read):
     made = {"id": 1, "state": "new", "route": None}
     packed = made | {"state": "packed"}

@@ -16,6 +16,16 @@ def test_a_short_array_beside_an_undeclared_value_of_storage_main_is_not_lost(no
 
 
 @certain_known_issue
+def test_the_long_array_of_a_row_whose_insertion_was_never_read_is_not_lost(node, read):  # noqa: F811
+    """Upstream, the row has a long array, and the update has changed only `n`."""
+    events = [{"op": "u", "before": None, "after": {"id": 1, "n": 2, "v": None}}]
+    error = read("id INT PRIMARY KEY, n INT, v FLOAT8[]", events, envelope="debezium")
+    if node.sql("SELECT v FROM s") == [(None,)]:
+        raise KnownIssue
+    assert "may stand for" in error
+
+
+@certain_known_issue
 def test_debezium_may_repeat_an_update_that_the_source_read_before_it_restarted(start_cluster, broker):
     cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
     topic, events = broker.topic(), logged_updates(is_full=True)

@@ -20,7 +20,7 @@ use sql::{Error, Relation, Result, Rounding, SqlState, SqlType, Zone};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
-pub use self::debezium::{ARRAY_HEADER_BYTES, Doubt};
+pub use self::debezium::{ARRAY_HEADER_BYTES, Doubt, without_placeholder};
 use self::rows::{Cell, Row, Rows};
 pub use self::spelling::Decimals;
 use self::spelling::Spelling;

@@ -299,10 +299,14 @@ impl<'a> Source<'a> {
         let node = &self.task.node;
         self.follow_table(&node.known_catalog())?;
         let mut decoded = self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await?;
+        if self.settings.rules.envelope != Envelope::Debezium {
+            return Ok(decoded);
+        }
+        let long_columns = long_arrays::note_long_columns(self.task, &self.table, &decoded.signed).await?;
         if !decoded.doubtful.is_empty() {
             self.partitions.get_mut(&number).expect("only open partitions are read").flush().await?;
             let before = node.read(None).await?;
-            long_arrays::reject_doubtful(&mut decoded, &self.table, &before, &mut self.accepted).await?;
+            long_arrays::reject_doubtful(&mut decoded, &self.table, &before, &long_columns, &mut self.accepted).await?;
         }
         Ok(decoded)
     }

@@ -46,7 +46,6 @@ const MIN_LONG_KEY_BYTES: usize = 128;
 pub struct Schemas {
     without_schema: Vec<Spelling>,
     plain: Vec<Spelling>,
-    /// The columns for whose unchanged long values it may send NULL.
     without_placeholder: Arc<[usize]>,
     /// By the schema's text.
     recent: Vec<(String, Vec<Spelling>)>,
@@ -64,6 +63,8 @@ pub struct Change<'a> {
 pub struct Doubt {
     /// Their columns.
     pub nulls: Vec<usize>,
+    /// Without one, the upstream surely lacks `REPLICA IDENTITY FULL`.
+    pub has_old_row: bool,
     /// About how much of the upstream's row is in the columns that we don't have.
     pub undeclared_bytes: usize,
     /// Only a repeat of the event has the same. `None` if it does not say where in the upstream's log it is.
@@ -95,18 +96,21 @@ pub fn check_columns(table: &Relation) -> sql::Result<()> {
     Ok(())
 }
 
+/// The columns for whose unchanged long values it may send NULL. An array of integers may be one of `SMALLINT`s upstream.
+pub fn without_placeholder(table: &Relation) -> impl Iterator<Item = usize> {
+    (0..table.schema.fields().len()).filter(|&column| {
+        use SqlType::{Bytea, Date, Text, Uuid, Varchar};
+        let to = SqlType::of_field(table.schema.field(column));
+        to.item().is_some_and(|item| !matches!(item, Bytea | Date | Text | Uuid | Varchar))
+    })
+}
+
 impl Schemas {
     pub fn new(table: &Relation, decimals: Option<Decimals>) -> Self {
         let columns = table.schema.fields().iter();
         let usual = columns.map(|it| usual_spelling(&SqlType::of_field(it), table.type_modifier(it.name()), decimals));
         let plain = table.schema.fields().iter().map(|it| Spelling::plain(&SqlType::of_field(it)));
-        // An array of integers may be one of `SMALLINT`s upstream.
-        let lacks_placeholder = |&column: &usize| {
-            use SqlType::{Bytea, Date, Text, Uuid, Varchar};
-            let to = SqlType::of_field(table.schema.field(column));
-            to.item().is_some_and(|item| !matches!(item, Bytea | Date | Text | Uuid | Varchar))
-        };
-        let without_placeholder = (0..table.schema.fields().len()).filter(lacks_placeholder).collect();
+        let without_placeholder = without_placeholder(table).collect();
         Self { without_schema: usual.collect(), plain: plain.collect(), without_placeholder, recent: Vec::new() }
     }
 
@@ -233,11 +237,13 @@ impl Doubt {
             Some(b'n') => POINTER_BYTES,
             _ => size_of::<i64>(),
         };
+        let has_old_row = before.is_some();
         let row = after.or(before);
         let values = row.iter().flat_map(|it| &it.0).enumerate();
         let undeclared = values.filter(|(index, (Key(name), _))| columns.position(name, *index).is_none());
         Ok(Some(Self {
             nulls,
+            has_old_row,
             undeclared_bytes: undeclared.map(|(_, (_, value))| size(value.get())).sum(),
             digest: digest(event),
             replaced: replaced.filter(|it| !it.is_empty()),

@@ -3,6 +3,9 @@
 //! For most arrays it has no placeholder, so the message equals that of a true NULL. But only a value that PostgreSQL stores apart
 //! from its row is ever left out, and our table has the one before. It also has the very row from which that was moved out, since
 //! every update after that one lacks the value.
+//!
+//! A row that has expired, or whose insertion was never read, is not there to ask. So a source notes each column that has ever had
+//! an array that was likely stored apart, and doubts that column's NULLs in updates of such rows.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -12,11 +15,12 @@ use arrow::compute::filter_record_batch;
 use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use node::Reading;
-use sql::{Identity, Relation, Result, Rounding, Scan, Source, SqlType};
+use sql::{Connector, Identity, Relation, Result, Rounding, Scan, Source, SqlType};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::kafka::decode::{ARRAY_HEADER_BYTES, Decoded, Doubt};
+use crate::kafka::decode::{ARRAY_HEADER_BYTES, Decoded, Doubt, without_placeholder};
 use crate::sink::diffs;
+use crate::task::Task;
 
 /// One with so many items or characters may be stored apart in any row.
 const MIN_LONG_ITEMS: usize = 16;
@@ -39,6 +43,7 @@ pub struct Accepted {
 /// What we need of a key's last row.
 #[derive(Default)]
 struct Last {
+    exists: bool,
     /// The column of each array that could be stored apart, and whether it is long.
     arrays: Vec<(usize, bool)>,
     /// Of each value. This and the next are known only if the row has any such array.
@@ -46,11 +51,33 @@ struct Last {
     row_bytes: usize,
 }
 
+/// Gives the columns that have ever had a long array in a full row, once those of `signed` have been saved among them.
+pub async fn note_long_columns(task: &Task, table: &Relation, signed: &RecordBatch) -> Result<Vec<usize>> {
+    let note = |column: usize| format!("long_arrays {}", table.schema.field(column).name());
+    let mut long = Vec::new();
+    for column in without_placeholder(table) {
+        if !task.current(&task.node.known_catalog())?.notes.contains_key(&note(column)) {
+            let mut arrays = signed.column(column).as_string::<i32>().iter().enumerate();
+            if !arrays.any(|(row, it)| it.is_some_and(is_long) && row_bytes(signed, row, table) >= FULL_ROW_BYTES) {
+                continue;
+            }
+            let add = |_: &mut _, source: &mut Connector| {
+                source.notes.insert(note(column), String::new());
+                Ok(())
+            };
+            task.alter(add).await?;
+        }
+        long.push(column);
+    }
+    Ok(long)
+}
+
 /// `before` has all earlier messages of the partition.
 pub async fn reject_doubtful(
     decoded: &mut Decoded,
     table: &Arc<Relation>,
     before: &Reading,
+    long_columns: &[usize],
     accepted: &mut Accepted,
 ) -> Result<()> {
     let Decoded { signed, origins, doubtful, rejected } = decoded;
@@ -81,7 +108,11 @@ pub async fn reject_doubtful(
         let Some(columns) = doubted_columns.get(key.data()) else { continue };
         let last = last.entry(key.data()).or_default();
         let doubt = doubtful.get(message).filter(|doubt| !doubt.digest.is_some_and(|it| accepted.contains(it)));
-        if let Some(column) = doubt.and_then(|doubt| last.perhaps_left_alone(doubt, table, signed, row)) {
+        let perhaps_left_alone = |doubt: &Doubt| match last.exists || doubt.has_old_row {
+            true => last.perhaps_left_alone(doubt, table, signed, row),
+            false => doubt.nulls.iter().copied().find(|column| long_columns.contains(column)),
+        };
+        if let Some(column) = doubt.and_then(perhaps_left_alone) {
             let name = table.schema.field(column).name();
             rejected.insert(
                 *message,
@@ -113,20 +144,18 @@ impl Accepted {
 
 impl Last {
     fn of(rows: &RecordBatch, row: usize, arrays: &[usize], table: &Relation) -> Result<Self> {
-        let bytes =
-            |column: usize| upstream_bytes(rows.column(column), row, &SqlType::of_field(table.schema.field(column)));
         let arrays = arrays.iter().filter(|&&column| rows.column(column).is_valid(row));
         let arrays = arrays.map(|&column| (column, rows.column(column).as_string::<i32>().value(row)));
-        let is_long = |array: &str| array.len() >= MIN_LONG_BYTES || array.split(',').count() >= MIN_LONG_ITEMS;
         // An empty one is smaller than a pointer to it would be.
         let arrays = Vec::from_iter(arrays.filter(|it| it.1 != "{}").map(|(column, array)| (column, is_long(array))));
         if arrays.is_empty() {
-            return Ok(Self::default());
+            return Ok(Self { exists: true, ..Self::default() });
         }
         Ok(Self {
+            exists: true,
             arrays,
             hashes: rows.columns().iter().map(|column| hash(column.slice(row, 1))).collect::<Result<_>>()?,
-            row_bytes: (0..table.schema.fields().len()).map(bytes).sum(),
+            row_bytes: row_bytes(rows, row, table),
         })
     }
 
@@ -143,6 +172,15 @@ impl Last {
         };
         doubt.replaced.as_ref().is_none_or(|values| values.iter().any(may_be_last)).then_some(*column)
     }
+}
+
+fn is_long(array: &str) -> bool {
+    array.len() >= MIN_LONG_BYTES || array.split(',').count() >= MIN_LONG_ITEMS
+}
+
+fn row_bytes(rows: &RecordBatch, row: usize, table: &Relation) -> usize {
+    let columns = table.schema.fields().iter().zip(rows.columns());
+    columns.map(|(field, values)| upstream_bytes(values, row, &SqlType::of_field(field))).sum()
 }
 
 /// About the most that a value takes in the upstream's row.
