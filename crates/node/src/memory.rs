@@ -25,6 +25,8 @@ const WEIGHT_LIFE: Duration = Duration::from_millis(2);
 const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
 /// The program's pages go back less often, since a few milliseconds are spent on mapping again those that are in use.
 const PROGRAM_RELEASE_SPACING: Duration = Duration::from_secs(1);
+/// The same if a statement would otherwise be refused.
+const URGENT_PROGRAM_RELEASE_SPACING: Duration = Duration::from_millis(50);
 /// Otherwise freed memory goes back once it has been idle for this long, which a busy worker's never is.
 const IDLE: Duration = Duration::from_secs(8);
 /// Below this limit, memory that comes two megabytes at a time is too coarse.
@@ -93,7 +95,17 @@ struct Weight {
     used_bytes: u64,
     taken: Instant,
     given_back: Instant,
-    next_program_release: Instant,
+    program_released: Option<Instant>,
+}
+
+impl Weight {
+    /// Does nothing if that was done within `spacing`.
+    fn release_program(&mut self, spacing: Duration) {
+        if self.program_released.is_none_or(|released| released.elapsed() >= spacing) {
+            program_pages::release();
+            (self.used_bytes, self.program_released) = (resident_bytes(), Some(Instant::now()));
+        }
+    }
 }
 
 impl Memory {
@@ -106,7 +118,7 @@ impl Memory {
                 used_bytes: resident_bytes(),
                 taken: now,
                 given_back: now,
-                next_program_release: now,
+                program_released: None,
             }),
             reserved_bytes: Arc::default(),
             step_bytes: AtomicUsize::new(0),
@@ -142,10 +154,8 @@ impl Memory {
         let (mut weight, now) = (self.weight.lock(), Instant::now());
         if now >= weight.taken + WEIGHT_LIFE {
             (weight.used_bytes, weight.taken) = (resident_bytes(), now);
-            if weight.used_bytes >= self.bytes_at(Mark::Spill) && now >= weight.next_program_release {
-                program_pages::release();
-                weight.used_bytes = resident_bytes();
-                weight.next_program_release = now + PROGRAM_RELEASE_SPACING;
+            if weight.used_bytes >= self.bytes_at(Mark::Spill) {
+                weight.release_program(PROGRAM_RELEASE_SPACING);
             }
             let excess_bytes = weight.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
             if excess_bytes > 0 && now >= weight.given_back + GIVE_BACK_SPACING {
@@ -215,14 +225,25 @@ impl Memory {
         (self.bytes_at(mark) + heap::warm_bytes() as u64).saturating_sub(self.used_bytes()) as usize
     }
 
-    /// Whether `bytes` more would fit below `mark`.
+    /// Whether `bytes` more would fit below `mark`, once what nobody uses has gone back.
     pub fn has_room(&self, bytes: usize, mark: Mark) -> bool {
-        let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);
-        fits() || {
-            // The reading counts freed memory, and claims that may have been used already.
-            heap::give_back(bytes);
+        let lacking_bytes = || self.used_bytes().saturating_add(bytes as u64).saturating_sub(self.bytes_at(mark));
+        // The reading counts freed memory, and claims that may have been used already.
+        let fits_without = |freed_bytes| {
+            heap::give_back(freed_bytes);
             self.weight.lock().used_bytes = resident_bytes();
-            fits()
+            lacking_bytes() == 0
+        };
+        if lacking_bytes() == 0 || fits_without(bytes) {
+            return true;
+        }
+        // A statement can't wait for the next release, and its mark leaves room for the pages that return.
+        if mark == Mark::GreedyStatements {
+            self.weight.lock().release_program(URGENT_PROGRAM_RELEASE_SPACING);
+        }
+        match lacking_bytes() {
+            0 => true,
+            lacking_bytes => lacking_bytes <= heap::warm_bytes() as u64 && fits_without(usize::MAX),
         }
     }
 

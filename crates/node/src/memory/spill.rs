@@ -61,6 +61,22 @@ pub struct Loan {
     bytes: u64,
 }
 
+impl Loan {
+    /// Whether rows have yet to go to disk for it. That frees none that a reader has.
+    pub fn is_outstanding(&self) -> bool {
+        !self.spill.can_spare(self.bytes) && self.spill.is_over_budget()
+    }
+
+    /// Waits a little for those rows to go.
+    pub async fn wait(&self, wake_workers: impl Fn()) {
+        let began = Instant::now();
+        while self.is_outstanding() && began.elapsed() < MAX_WAIT_FOR_LOAN {
+            wake_workers();
+            tokio::time::sleep(WAIT_STEP).await;
+        }
+    }
+}
+
 impl Drop for Loan {
     fn drop(&mut self) {
         self.spill.lent_bytes.fetch_sub(self.bytes, Relaxed);
@@ -127,19 +143,17 @@ impl Spill {
         self.spillable_bytes() > self.budget_bytes()
     }
 
-    /// Has rows go to disk unless statements could have `bytes` more, and waits a little for that.
-    pub async fn lend(self: &Arc<Self>, bytes: usize, wake_workers: impl Fn()) -> Option<Loan> {
-        let is_spare = || self.memory.spare_bytes(Mark::GreedyStatements) >= bytes;
-        if is_spare() {
-            return None;
-        }
-        self.lent_bytes.fetch_add(bytes as u64, Relaxed);
-        let (loan, began) = (Loan { spill: self.clone(), bytes: bytes as u64 }, Instant::now());
-        while !is_spare() && self.is_over_budget() && began.elapsed() < MAX_WAIT_FOR_LOAN {
-            wake_workers();
-            tokio::time::sleep(WAIT_STEP).await;
-        }
-        Some(loan)
+    fn can_spare(&self, bytes: u64) -> bool {
+        self.memory.spare_bytes(Mark::GreedyStatements) as u64 >= bytes
+    }
+
+    /// Has rows go to disk, unless statements could have `bytes` more, both now and when rows have filled their budget.
+    pub fn lend(self: &Arc<Self>, bytes: u64) -> Option<Loan> {
+        let never_for_rows_bytes = self.memory.bytes_at(Mark::GreedyStatements) - self.memory.bytes_at(Mark::Spill);
+        (bytes > never_for_rows_bytes || !self.can_spare(bytes)).then(|| {
+            self.lent_bytes.fetch_add(bytes, Relaxed);
+            Loan { spill: self.clone(), bytes }
+        })
     }
 
     fn min_budget_bytes(&self) -> u64 {

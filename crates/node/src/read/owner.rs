@@ -102,14 +102,46 @@ impl Serving {
         }
     }
 
+    /// The same for a fetch. A row can't be cut, and statements get little of a node that is full of rows. So those make way
+    /// for a scan of huge ones, for as long as its loan lives.
+    async fn readers_with_room(
+        &self,
+        subject: &Subject,
+        wanted: &HashRanges,
+        through: Time,
+        want: &Want,
+    ) -> Result<(Vec<(Reader, HashRanges)>, Option<Loan>)> {
+        let readers = self.readers(subject, wanted, through).await?;
+        let (Want::Scan(scan, ..) | Want::CountedScan(scan, ..)) = want else { return Ok((readers, None)) };
+        let row_bytes = readers.iter().map(|(reader, _)| reader.widest_row_bytes()).max().unwrap_or(0);
+        if row_bytes <= MAX_UNCHARGED_BYTES {
+            return Ok((readers, None));
+        }
+        let (budget, _stop) = Budget::until_dropped();
+        if self.decode(scan.clone(), &budget).await?.keys().is_some() {
+            return Ok((readers, None));
+        }
+        match self.workers.spill.lend((COPIES_OF_A_ROW * row_bytes) as u64) {
+            Some(loan) if loan.is_outstanding() => {
+                // They would keep in memory all the rows that go to disk.
+                drop(readers);
+                loan.wait(|| self.workers.tell_all(|_| {})).await;
+                Ok((self.readers(subject, wanted, through).await?, Some(loan)))
+            }
+            loan => Ok((readers, loan)),
+        }
+    }
+
     pub(super) fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
         let Fetch { subject, key_hashes, span, want } = fetch;
         let answer = async_stream::try_stream! {
-            let mut readers = pin!(self.readers(&subject, &key_hashes, span.through));
-            let readers = loop {
-                match timeout(SILENCE, &mut readers).await {
-                    Ok(readers) => break readers?,
-                    Err(_) => yield None,
+            let (readers, loan) = {
+                let mut readers = pin!(self.readers_with_room(&subject, &key_hashes, span.through, &want));
+                loop {
+                    match timeout(SILENCE, &mut readers).await {
+                        Ok(readers) => break readers?,
+                        Err(_) => yield None,
+                    }
                 }
             };
             if let Some(why) = readers.iter().find_map(|(reader, _)| reader.failure()) {
@@ -188,7 +220,7 @@ impl Serving {
                             }
                         };
                     }
-                    for await rows in self.clone().stream_scan(subject.clone(), scan, span, readers, way, budget) {
+                    for await rows in self.clone().stream_scan(subject.clone(), scan, span, readers, way, Means { budget, loan }) {
                         yield rows?;
                     }
                 }
@@ -206,6 +238,12 @@ pub(super) fn check_history(readers: &[(Reader, HashRanges)], oldest: Time) -> R
 pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: Time) -> Result<()> {
     let error = readers.iter().find_map(|(reader, _)| reader.error_at(time));
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
+}
+
+/// What a scan may use until it has given its last row.
+struct Means {
+    budget: Budget,
+    loan: Option<Loan>,
 }
 
 /// How a scan is answered.
@@ -319,7 +357,7 @@ impl Serving {
         span: Span,
         mut readers: Vec<(Reader, HashRanges)>,
         way: Way,
-        budget: Budget,
+        Means { budget, loan }: Means,
     ) -> impl Stream<Item = Result<Option<Rows>>> {
         // Lanes read only what has taken effect.
         let suits_lanes = span.after.is_none() && !span.sees_staged && scan.condenses() && !way.is_in_order();
@@ -327,7 +365,7 @@ impl Serving {
         let is_counted = matches!(way, Way::Counted(_));
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
-            let _loan = self.make_room_for_rows(&scan, &readers).await;
+            let _loan = loan;
             let is_shared_out = !matches!(way, Way::Shared(_)) && suits_lanes;
             let shared_out = is_shared_out.then(|| Pieces::new(std::mem::take(&mut readers), span.through));
             let lanes: Vec<Selected> = match (way, &shared_out) {
@@ -364,13 +402,6 @@ impl Serving {
             }
             produce.await.map_err(Error::internal)??;
         }
-    }
-
-    /// A row can't be cut, and statements get little of a node that is full of rows. So those make way for a scan of huge ones.
-    async fn make_room_for_rows(&self, scan: &Scan, readers: &[(Reader, HashRanges)]) -> Option<Loan> {
-        let widest_bytes = readers.iter().map(|(reader, _)| reader.widest_row_bytes()).max();
-        let row_bytes = widest_bytes.filter(|&bytes| bytes > MAX_UNCHARGED_BYTES && scan.keys().is_none())?;
-        self.workers.spill.lend(COPIES_OF_A_ROW * row_bytes, || self.workers.tell_all(|_| {})).await
     }
 
     async fn send_steps(
