@@ -552,7 +552,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
 - [A Kafka sink needed a right that was not documented](bugs/bug-new-a-kafka-sink-needed-a-right-that-was-not-documented.md)
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
-- [A Kafka source ignores its creator's zone and path](bugs/bug-new-a-kafka-source-ignored-its-creators-zone.md)
+- [A Kafka source ignored its creator's zone and path](bugs/bug-new-a-kafka-source-ignored-its-creators-zone.md)
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
 - [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
 - [A kept plan read a retired table](bugs/bug-new-a-kept-plan-read-a-retired-table.md)
@@ -679,13 +679,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
 - [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
 - [A sink cut JSON into a date](bugs/bug-new-a-sink-cut-json-into-a-date.md)
-- [A sink cuts ranges of instants](bugs/bug-new-a-sink-cuts-ranges-of-instants.md)
+- [A sink cut ranges of instants](bugs/bug-new-a-sink-cuts-ranges-of-instants.md)
 - [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
 - [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
 - [A sink went on after an unclean election had cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
+- [A sink overwrote a row with one whose key was equal there](bugs/bug-new-a-sink-overwrote-a-row-with-an-equal-key.md)
 - [A sink waits on a frozen backend](bugs/bug-new-a-sink-waits-on-a-frozen-backend.md)
 - [A sink waited without need](bugs/bug-new-a-sink-waits-without-need.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
@@ -744,6 +745,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A transaction read on after its lock was lost](bugs/bug-new-a-transaction-read-on-after-its-lock-was-lost.md)
 - [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [A transaction's grant fell on another table](bugs/bug-new-a-transactions-grant-fell-on-another-table.md)
+- [A transaction's grant fell on another user](bugs/bug-new-a-transactions-grant-fell-on-another-user.md)
 - [A transaction's sequence lost its place](bugs/bug-new-a-transactions-sequence-lost-its-place.md)
 - [A truncation left later rows](bugs/bug-new-a-truncation-left-later-rows.md)
 - [A union's column was printed under a name that had moved](bugs/bug-new-a-unions-column-was-printed-under-a-name-that-had-moved.md)
@@ -853,6 +855,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Deletes by key overflow a full disk](bugs/bug-new-deletes-by-key-overflow-a-full-disk.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
 - [Deletes stayed refused on a full disk that snapshots could have freed](bugs/bug-new-deletes-stayed-refused-on-a-full-disk.md)
+- [Deletes through several nodes overflow a disk](bugs/bug-new-deletes-through-several-nodes-overflow-a-disk.md)
 - [DISCARD ALL kept the last values of sequences](bugs/bug-new-discard-all-kept-the-last-values-of-sequences.md)
 - [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
 - [Drivers did not prepare a query again](bugs/bug-new-drivers-did-not-prepare-a-query-again.md)

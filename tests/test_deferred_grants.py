@@ -46,3 +46,15 @@ def test_a_grant_on_all_tables_covers_those_that_its_statement_saw(node):
         node.sql("CREATE TABLE pay (n INT); ALTER TABLE shown ADD COLUMN m INT; DROP TABLE secret")
         db.commit()
     assert [can_read(node, table) for table in ["own", "shown", "pay"]] == [True, True, False]
+
+
+@pytest.mark.parametrize("change", ["GRANT SELECT ON t TO ann", "GRANT WRITE TO ann", "ALTER USER ann PASSWORD 'third'"])
+def test_a_grant_does_not_fall_on_a_new_user_of_the_same_name(start_cluster, change):
+    node = start_cluster()[0]
+    node.sql("CREATE TABLE t (n INT); CREATE USER ann PASSWORD 'first'")
+    with node.connect() as granter:
+        granter.execute(f"BEGIN; {change}")
+        node.sql("DROP USER ann; CREATE USER ann PASSWORD 'first'")
+        with pytest.raises(errors.SerializationFailure):
+            granter.execute("COMMIT")
+    assert node.sql("SELECT has_table_privilege('ann', 't', 'select')") == [(False,)]

@@ -1,4 +1,4 @@
-//! Keeps a transaction's changes of rights with the things that they first named, though they are run again by names.
+//! Keeps a transaction's changes of rights with the user and the things that they first named, though they are run again by names.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,12 @@ use crate::catalog::Catalog;
 use crate::statement::Objects;
 use crate::{Result, UserAction, UserChange};
 
-/// The committed relations and other objects on which a change gives or takes rights.
-pub(super) struct Granted(BTreeSet<RelationId>);
+pub(super) struct Granted {
+    /// The committed relations and other objects on which a change gives or takes rights.
+    on: BTreeSet<RelationId>,
+    /// That of the committed user who gains by it. Users have no ids, but each password is salted anew.
+    verifier: Option<String>,
+}
 
 impl Granted {
     /// Those of `change`, which is made to `before` in a transaction that builds on `committed`.
@@ -19,15 +23,19 @@ impl Granted {
             Some((grant, objects)) => before.granted_on(objects, &grant.path)?,
             None => Vec::new(),
         };
-        Ok(Self(committed.those_present(ids)))
+        let user = gainer_by(change).and_then(|name| committed.user(name));
+        Ok(Self { on: committed.those_present(ids), verifier: user.map(|user| user.verifier.clone()) })
     }
 
     /// `after`, the result of running `change` again, but with no effect on what has come among its `ALL TABLES` since.
     /// Fails if its names now stand for something else.
     pub fn confine(&self, change: &Change, committed: &Catalog, before: &Catalog, after: Catalog) -> Result<Catalog> {
         let again = Self::of(change, committed, before)?;
-        let added = &again.0 - &self.0;
-        let misses_some = !committed.those_present(self.0.difference(&again.0).copied().collect()).is_empty();
+        if self.verifier.as_ref().zip(again.verifier.as_ref()).is_some_and(|(first, now)| first != now) {
+            return Err(conflict("The user that it changes has been replaced, or has a new password.".to_owned()));
+        }
+        let added = &again.on - &self.on;
+        let misses_some = !committed.those_present(self.on.difference(&again.on).copied().collect()).is_empty();
         match grant_in(change) {
             _ if added.is_empty() && !misses_some => Ok(after),
             Some((grant, Objects::AllIn(_) | Objects::AllSequencesIn(_)))
@@ -41,6 +49,12 @@ impl Granted {
             _ => Err(conflict("Its change of rights would now fall on something else.".to_owned())),
         }
     }
+}
+
+/// Nobody gains by a revocation or a drop, so a user can't hold those up by changing their password.
+fn gainer_by(change: &Change) -> Option<&str> {
+    let Change::User(UserChange { name, action, .. }, _) = change else { return None };
+    matches!(action, UserAction::Grant(_) | UserAction::GrantOn(..) | UserAction::SetPassword(_)).then_some(name)
 }
 
 fn grant_in(change: &Change) -> Option<(&UserChange, &Objects)> {
