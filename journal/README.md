@@ -485,6 +485,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A correlated subquery misses outer rows while a count is negative](bugs/bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bugs/bug-new-a-crash-left-a-staged-table.md)
 - [A CREATE moved a snapshot whose time was known](bugs/bug-new-a-create-moved-a-snapshot-whose-time-was-known.md)
+- [A CREATE moved any snapshot](bugs/bug-new-a-create-moved-any-snapshot.md)
 - [A cursor outlasted a `REVOKE`](bugs/bug-new-a-cursor-outlasted-a-revoke.md)
 - [A cursor skipped the rows of a failed `FETCH`](bugs/bug-new-a-cursor-skipped-the-rows-of-a-failed-fetch.md)
 - [A cursor survived ROLLBACK TO](bugs/bug-new-a-cursor-survived-rollback-to.md)
@@ -581,6 +582,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A long chain of views held up every write](bugs/bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bugs/bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A long path into deep JSON ignored its timeout](bugs/bug-new-a-long-path-into-json-ignored-its-timeout.md)
+- [A lookup kept another schema's types](bugs/bug-new-a-lookup-kept-another-schemas-types.md)
 - [A lost lock went unnoticed](bugs/bug-new-a-lost-lock-went-unnoticed.md)
 - [A lost temporary sequence's name led to a lasting one](bugs/bug-new-a-lost-temporary-sequences-name-led-to-a-lasting-one.md)
 - [A mean of intervals overflowed](bugs/bug-new-a-mean-of-intervals-overflowed.md)
@@ -679,6 +681,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
 - [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
 - [A sink cut JSON into a date](bugs/bug-new-a-sink-cut-json-into-a-date.md)
+- [A sink cut values for a column that had been replaced](bugs/bug-new-a-sink-cut-values-for-a-replaced-column.md)
 - [A sink cut ranges of instants](bugs/bug-new-a-sink-cuts-ranges-of-instants.md)
 - [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
 - [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
@@ -687,7 +690,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
 - [A sink overwrote a row with one whose key was equal there](bugs/bug-new-a-sink-overwrote-a-row-with-an-equal-key.md)
-- [A sink waits on a frozen backend](bugs/bug-new-a-sink-waits-on-a-frozen-backend.md)
+- [A sink waited on a frozen backend](bugs/bug-new-a-sink-waits-on-a-frozen-backend.md)
 - [A sink waited without need](bugs/bug-new-a-sink-waits-without-need.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
@@ -718,6 +721,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stall set a healthy view aside](bugs/bug-new-a-stall-set-a-healthy-view-aside.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A stalled upload ended a backup](bugs/bug-new-a-stalled-upload-ended-a-backup.md)
+- [A statement was refused for memory that was free](bugs/bug-new-a-statement-was-refused-for-memory-that-was-free.md)
 - [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subquery's items were joined back by their document](bugs/bug-new-a-subquerys-items-were-joined-back-by-their-document.md)
@@ -847,6 +851,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Debezium's microseconds were read as seconds](bugs/bug-new-debeziums-microseconds-were-read-as-seconds.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Debezium's NULL erased a long array](bugs/bug-new-debeziums-null-erased-a-long-array.md)
+- [Debezium's NULL erased the array of a row that the source lacked](bugs/bug-new-debeziums-null-erased-an-absent-rows-array.md)
 - [Debezium's repeats can stop a source](bugs/bug-new-debeziums-repeats-can-stop-a-source.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
 - [Backups did not restore, or meant something else, since definitions were patched as text](bugs/bug-new-definitions-were-patched-as-text.md)
@@ -882,6 +887,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Huge texts passed the memory limit](bugs/bug-new-huge-texts-passed-the-memory-limit.md)
 - [`information_schema` listed materialized views, and no `NOT NULL` checks](bugs/bug-new-information-schema-listed-materialized-views.md)
 - [A sequence's `is_called` was guessed](bugs/bug-new-is-called-was-guessed.md)
+- [JSON lines resembled no other file](bugs/bug-new-json-lines-resembled-no-other-file.md)
 - [lag with a long default passed the memory limit](bugs/bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
 - [Large batches waited behind another table's lock](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md)
 - [A producer's large lists were not weighed](bugs/bug-new-large-lists-were-not-weighed.md)

@@ -222,3 +222,14 @@ def test_a_node_that_was_evicted_while_paused_does_not_answer_from_what_it_had(s
         answers = [pool.submit(rows, db, query, key) for key, db in readers.items()]
         cluster[2].resume()
         assert [answer.result() for answer in answers] == [[(1,)]] * 12
+
+
+def test_a_lookup_that_is_sent_again_has_the_types_of_the_present_search_path(cluster, db):
+    db.execute("CREATE SCHEMA a; CREATE TABLE a.t (k DATE PRIMARY KEY)")
+    db.execute("CREATE SCHEMA b; CREATE TABLE b.t (k TIMESTAMP PRIMARY KEY, v INT)")
+    db.execute("INSERT INTO a.t VALUES ('2027-01-01'); INSERT INTO b.t VALUES ('2027-01-01 10:00', 7)")
+    with cluster[0].connect(prepare_threshold=None) as session:
+        for schema, columns in [("a", 1), ("b", 2)] * 2:
+            session.execute(f"SET search_path = {schema}")
+            assert len(session.execute("SELECT 1 FROM t WHERE k = %s", ["2027-01-01 10:00"]).fetchall()) == 1
+            assert len(session.execute("SELECT * FROM t WHERE k = %s", ["2027-01-01 10:00"]).fetchone()) == columns

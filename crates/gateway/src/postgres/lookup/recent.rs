@@ -12,6 +12,7 @@ use sql::{Catalog, Result, Statement};
 use super::template::{Signature, Template};
 use crate::postgres::connection::Connection;
 use crate::postgres::rows::Rows;
+use crate::postgres::settings::Meaning;
 use crate::postgres::statement::Parsed;
 
 /// They are not charged for. Once they take more, all are forgotten.
@@ -21,9 +22,16 @@ const MAX_BYTES: usize = 256 << 10;
 pub struct RecentLookups {
     /// Of simple queries. `None` if the template may not mean what its queries do.
     templates: HashMap<Signature, Option<Arc<Parsed>>>,
-    /// Of `Parse` messages, each with the catalog that settled its types.
-    described: HashMap<Signature, (Arc<Parsed>, Weak<Catalog>)>,
+    /// Of `Parse` messages.
+    described: HashMap<Signature, Described>,
     size_bytes: usize,
+}
+
+/// A statement, and all that settled its types.
+struct Described {
+    parsed: Arc<Parsed>,
+    catalog: Weak<Catalog>,
+    meaning: Meaning<String>,
 }
 
 impl RecentLookups {
@@ -68,10 +76,11 @@ impl Connection {
         }
     }
 
-    /// What an equal `Parse` message gave, if that was a lookup and the cluster's catalog is still the same.
+    /// What an equal `Parse` message gave, if that was a lookup and the cluster's catalog and the settings are still the same.
     pub async fn parsed_before(&mut self, signature: &Signature) -> Result<Option<Arc<Parsed>>> {
         let known = self.recent_lookups.described.get(signature).filter(|_| self.transaction.may_look_up());
-        let Some((parsed, catalog)) = known.cloned() else { return Ok(None) };
+        let Some(known) = known.filter(|it| it.meaning.borrowed() == self.settings.meaning()) else { return Ok(None) };
+        let (parsed, catalog) = (known.parsed.clone(), known.catalog.clone());
         self.begin_statement(false)?;
         let point = self.interrupt.watch_if_slow(pin!(self.frontend.node.read_point())).await?;
         Ok(point.is_some_and(|point| catalog.as_ptr() == Arc::as_ptr(&point.catalog)).then_some(parsed))
@@ -83,7 +92,8 @@ impl Connection {
             && parsed.was_lookup()
             && self.recent_lookups.make_room(&signature, parsed.size_bytes)
         {
-            self.recent_lookups.described.insert(signature, (parsed.clone(), catalog));
+            let meaning = self.settings.meaning().kept();
+            self.recent_lookups.described.insert(signature, Described { parsed: parsed.clone(), catalog, meaning });
         }
     }
 }
