@@ -810,6 +810,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An interval lost its precision](bugs/bug-new-an-interval-lost-its-precision.md)
 - [A password of invisible characters was an empty one](bugs/bug-new-an-invisible-password-was-an-empty-one.md)
 - [A load could not be run again after a week](bugs/bug-new-an-old-load-could-not-be-run-again.md)
+- [An older command lost a backup's version](bugs/bug-new-an-older-command-lost-a-backups-version.md)
 - [An open stream kept its first table](bugs/bug-new-an-open-stream-kept-its-first-table.md)
 - [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)

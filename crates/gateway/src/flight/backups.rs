@@ -11,6 +11,10 @@ use sql::Result;
 
 use super::from_json;
 
+pub async fn require_faithful(frontend: &Frontend, body: &[u8]) -> Result<()> {
+    frontend.require_faithful(from_json("the action's body", body)?).await
+}
+
 pub fn back_up(
     frontend: Arc<Frontend>,
     caller: Caller,

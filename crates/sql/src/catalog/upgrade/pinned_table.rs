@@ -52,13 +52,8 @@ impl Catalog {
     ) -> Result<Option<Version>> {
         let definition = &self.definitions[&table.id];
         let Some(pin) = definition.pin else { return Ok(None) };
-        let outdated = |form: &Table| -> Result<BTreeSet<Part>> {
-            let mut binder = Binder::new(self, None).in_zone(&table.zone).in_edition(definition.edition).on_path(path);
-            binder.gate = VersionGate::new(pin);
-            let mut bound = Relation::unplanned(definition)?;
-            Planning::Replay.run(|| self.bind_table(&mut binder, &mut bound, &mut form.clone()))?;
-            Ok(bound.outdated_parts)
-        };
+        let binder = || Binder::new(self, None).in_zone(&table.zone).in_edition(definition.edition).on_path(path);
+        let outdated = |form| self.parts_outdated_in(pin, binder(), definition, form);
         let (earlier, later) = (outdated(before)?, outdated(after)?);
         if later.is_disjoint(&earlier) {
             return Ok(None);
@@ -68,6 +63,32 @@ impl Catalog {
         refuse(&[(!later.is_subset(&earlier), &construct)])
             .map_err(|error| error.with_hint("Create the table anew, or first replace its older such expressions."))?;
         Ok(Some(pin))
+    }
+
+    /// Those to which `version` would give an outdated meaning, if the table of `definition` had that `form`.
+    fn parts_outdated_in(
+        &self,
+        version: Version,
+        mut binder: Binder,
+        definition: &Definition,
+        form: &Table,
+    ) -> Result<BTreeSet<Part>> {
+        binder.gate = VersionGate::new(version);
+        let mut bound = Relation::unplanned(definition)?;
+        Planning::Replay.run(|| self.bind_table(&mut binder, &mut bound, &mut form.clone()))?;
+        Ok(bound.outdated_parts)
+    }
+
+    /// The name of a table that would mean something else if its statement were taken for one of the first version.
+    pub fn table_unlike_first_version(&self) -> Option<&str> {
+        let unpinned = self.definitions.values().filter(|it| it.is_visible() && it.pin.is_none());
+        unpinned.filter(|_| self.version() > Version::FIRST).find_map(|definition| {
+            let table = self.by_id(definition.id)?;
+            let Form::Table(form) = &table.form else { return None };
+            let binder = Binder::for_planning(self, table, None);
+            let outdated = self.parts_outdated_in(Version::FIRST, binder, definition, form).ok()?;
+            (!outdated.is_empty()).then_some(table.name.as_str())
+        })
     }
 
     /// The statement `sql` of a table that was saved in `version`, such that it means the same here.

@@ -1,0 +1,13 @@
+# An older command lost a backup's version
+
+**Found by:** a model that tested backups and upgrades from outside.
+
+**Showed as:** a4d8d79's `deltrie backup` or `deltrie dump` saved an upgraded cluster. The restore gave a table the first version's rules, by which a row with a `CITEXT` expired. Every command succeeded.
+
+**Cause:** The command writes the manifest, and drops the fields that it does not know. A manifest with no version is of the first.
+
+**Fix:** The command says that it keeps the version. Nodes refuse one that does not, if the first version would read one of their tables otherwise. We did not refuse all older commands, since that would stop a scheduled job's backups where they are right.
+
+**Test:** `test_a_command_that_would_lose_the_version_is_refused_where_that_matters` in `tests/test_pinned_tables.py`.
+
+**Cost:** For an older command, a node binds every table once more. Its backups still name no cluster and have no proof.
