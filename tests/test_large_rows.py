@@ -5,6 +5,7 @@ from hashlib import md5
 from pathlib import Path
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import Producer, require
 from harness.known import KnownIssue, known_issue
@@ -44,6 +45,14 @@ def test_the_large_rows_of_one_key_are_read_only_a_few_times(lone_node):
         times = (int(counters.read_text().split()[1]) - before) / (rows * ROW_BYTES)
         print(f"{condition}: each row was read {times:.1f} times")
         assert times <= 10
+
+
+def test_a_row_of_bytes_whose_copies_would_not_fit_is_refused(lone_node):
+    node = lone_node(320)
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, file BYTEA)")
+    with pytest.raises(pa.ArrowException, match="RESOURCE_EXHAUSTED"), Producer(node, "t") as producer:
+        producer.write(1, {"id": [1], "file": [bytes(48 << 20)]})
+    assert node.sql("SELECT count(*) FROM t") == [(0,)]
 
 
 def documents(node, rows, row_bytes):

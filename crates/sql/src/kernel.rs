@@ -55,7 +55,7 @@ pub use numeric::OnNumerics;
 pub use packed::PACKED;
 pub use pattern::{Searcher, Syntax, check_regex};
 pub use precision::Precision;
-pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes, value_bytes};
+pub use room::{Room, VIEW_BYTES, longest_text_bytes, max_row_bytes, text_bytes, value_bytes};
 pub use spread::{FLOAT_PIECES, Spread};
 pub use storable::storable;
 pub use template::check_template;

@@ -50,7 +50,7 @@ pub use check::{OwnRetractions, decoding_bytes, spelled_out_bytes};
 pub use evaluator::{evaluator_id, saved_views_id};
 pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};
-pub use kernel::{Network, convert, text_bytes};
+pub use kernel::{Network, convert, max_row_bytes, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{
     EnumType, Error, JSON_EXTENSION, PLAIN_TYPES, RelationId, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION,

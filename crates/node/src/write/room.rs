@@ -4,7 +4,6 @@
 
 use std::time::Instant;
 
-use arrow::array::{ArrayRef, AsArray};
 use control::Headroom;
 use sql::{Error, Kind, Result, SqlState};
 
@@ -78,7 +77,6 @@ impl Ingest {
 
 /// About the most that the copies of one of `part`'s rows take.
 fn huge_row_bytes(part: &Part) -> usize {
-    let longest = |column: &ArrayRef| column.as_string_opt::<i32>()?.offsets().lengths().max();
-    let row_bytes: usize = part.updates.columns.iter().filter_map(longest).sum();
+    let row_bytes = sql::max_row_bytes(&part.updates.columns);
     row_bytes * if part.table.kind == Kind::UpsertTable { COPIES_OF_AN_UPSERT } else { COPIES_OF_A_ROW }
 }

@@ -117,6 +117,15 @@ pub fn value_bytes(value: &ScalarValue) -> usize {
     }
 }
 
+/// The most text and binary data that one row of `columns` can have.
+pub fn max_row_bytes(columns: &[ArrayRef]) -> usize {
+    let longest = |column: &ArrayRef| match column.as_binary_opt::<i32>() {
+        Some(values) => values.offsets().lengths().max().unwrap_or(0),
+        None => longest_text_bytes(column),
+    };
+    columns.iter().map(longest).sum()
+}
+
 /// The length of the longest value, if they are text.
 pub fn longest_text_bytes(values: &dyn Array) -> usize {
     values.as_string_opt::<i32>().and_then(|texts| texts.offsets().lengths().max()).unwrap_or(0)

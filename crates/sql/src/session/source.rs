@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, StringArray, UInt32Array};
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{Int64Type, SchemaRef};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -14,7 +14,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::{Error, Result, RowStream, Scan, Source, SqlState};
+use crate::{Error, Result, RowStream, Scan, Source, SqlState, max_row_bytes};
 
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 4 << 20;
@@ -84,11 +84,27 @@ fn repeated(batch: RecordBatch) -> Box<dyn Iterator<Item = Result<RecordBatch>> 
         return Box::new(std::iter::once(Ok(batch)));
     }
     let mut rows = (0..counts.len()).flat_map(move |row| (0..counts.value(row)).map(move |_| row as u32));
-    let longest = |texts: &StringArray| texts.offsets().lengths().max().unwrap_or(0);
-    let row_bytes: usize = batch.columns().iter().filter_map(|column| column.as_string_opt()).map(longest).sum();
-    let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS);
+    let batch_rows = (BATCH_BYTES / max_row_bytes(batch.columns()).max(1)).clamp(1, BATCH_ROWS);
     Box::new(std::iter::from_fn(move || {
         let rows = UInt32Array::from_iter_values(Vec::from_iter(rows.by_ref().take(batch_rows)));
         (!rows.is_empty()).then(|| Ok(take_record_batch(&batch, &rows)?))
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, BinaryArray, Int64Array, StringArray};
+
+    use super::*;
+
+    #[test]
+    fn a_long_row_is_repeated_a_few_times_in_each_batch() {
+        let long = "x".repeat(BATCH_BYTES / 4);
+        let values: [ArrayRef; 2] =
+            [Arc::new(StringArray::from(vec![long.as_str()])), Arc::new(BinaryArray::from(vec![long.as_bytes()]))];
+        for value in values {
+            let signed = RecordBatch::try_from_iter([("value", value), ("count", Arc::new(Int64Array::from(vec![9])))]);
+            assert_eq!(Vec::from_iter(repeated(signed.unwrap()).map(|rows| rows.unwrap().num_rows())), [4, 4, 1]);
+        }
+    }
 }
