@@ -538,6 +538,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A grant opened a dropped column's history](bugs/bug-new-a-grant-opened-a-dropped-columns-history.md)
 - [A grant was restored on another object with a like name](bugs/bug-new-a-grant-was-restored-on-a-namesake.md)
 - [A password's hash became the password](bugs/bug-new-a-hash-became-the-password.md)
+- [A huge BYTEA was not measured](bugs/bug-new-a-huge-bytea-was-not-measured.md)
 - [A huge literal made exact numbers lose digits](bugs/bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bugs/bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
 - [A hung disk at the end of a cut that was kept stopped the cluster](bugs/bug-new-a-hung-disk-at-the-end-of-a-cut-that-was-kept.md)
@@ -609,6 +610,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A parameter could not be a pattern with `ESCAPE`](bugs/bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bugs/bug-new-a-parameter-took-the-type-of-a-new-table.md)
 - [A past time led to a table that was hidden then](bugs/bug-new-a-past-time-led-to-a-hidden-table.md)
+- [A past time read otherwise after an upgrade](bugs/bug-new-a-past-time-read-otherwise-after-an-upgrade.md)
 - [A pipeline missed a `setval`](bugs/bug-new-a-pipeline-missed-a-setval.md)
 - [A placeholder of pg_dump gave a row](bugs/bug-new-a-placeholder-of-pg-dump-gave-a-row.md)
 - [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)

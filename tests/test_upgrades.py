@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, Subscriber, builds, deltrie, eventually, expect_status
+from psycopg import errors
 from pyarrow import flight
 from test_hot_keys import hot_keys
 
@@ -177,6 +178,17 @@ def test_new_builds_act_as_the_old_while_one_old_node_is_left_and_can_be_rolled_
     one_at_a_time(visited, BINARY)
     check_every_row_cancels(node)
     assert node.sql("SELECT * FROM meanwhile") == []
+
+
+def test_a_time_before_an_upgrade_reads_the_same_or_is_refused(visited, next_build):
+    node = visited[0]
+    version, [(tick,)] = node.status()["version"], node.sql("SELECT current_tick()")
+    assert node.sql(f"SELECT DISTINCT name FROM spelled AS OF {tick}") == [("Ann Lee",)]
+    one_at_a_time(visited, next_build)
+    eventually(lambda: node.status()["version"] > version)
+    assert node.sql(f"SELECT DISTINCT guest FROM visits AS OF {tick}") == [("ann lee",)]
+    with pytest.raises(errors.SnapshotTooOld, match="an upgrade has changed"):
+        node.sql(f"SELECT DISTINCT name FROM spelled AS OF {tick}")
 
 
 def test_a_node_that_is_too_old_is_left_out_and_says_why(visited, next_build):

@@ -102,7 +102,7 @@ pub struct Prepared {
     /// The lineages of what it reads with no need for `SELECT`: through views, or to change it.
     unnamed_reads: Vec<repr::RelationId>,
     target: Option<Arc<Relation>>,
-    alike_in: repr::Versions,
+    pub(crate) alike_in: repr::Versions,
     need: Need,
     verdict: OnceLock<lookup::Verdict>,
     template: OnceLock<Option<template::Template>>,

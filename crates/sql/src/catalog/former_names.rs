@@ -359,13 +359,13 @@ impl Catalog {
     }
 
     /// Prepares a query that is read `AS OF time`. Its names mean what they did then, so that it reads the same ever after.
-    /// If they meant nothing then, it may call columns by their present names.
+    /// If they meant nothing then, it may call columns by their present names. Fails if an upgrade has changed its results since.
     pub fn prepare_as_of(
         self: &Arc<Self>,
         time: Time,
         prepare: impl Fn(&Arc<Self>) -> Result<Arc<Prepared>>,
     ) -> Result<Arc<Prepared>> {
-        prepare(&self.named_as(Naming { versions_at: Time::MAX, ..Naming::at(time) })).or_else(|_| {
+        let plan = prepare(&self.named_as(Naming { versions_at: Time::MAX, ..Naming::at(time) })).or_else(|_| {
             let plan = prepare(self)?;
             let is_renamed =
                 |it: &Arc<Relation>| self.names_at(it.lineage, time).is_none_or(|(name, _)| *name != it.qualified);
@@ -382,7 +382,12 @@ impl Catalog {
             } else {
                 Ok(plan)
             }
-        })
+        })?;
+        if !plan.alike_in.contains(self.version_at(time)) {
+            let message = format!("an upgrade has changed the results of this query since time {time}");
+            return Err(Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Read a later time."));
+        }
+        Ok(plan)
     }
 
     /// A time since which no name has changed its meaning, except by a drop.
