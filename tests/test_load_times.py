@@ -106,6 +106,14 @@ def test_no_serial_number_is_made_up_for_a_retraction(db, refusal_of):
     assert "a retraction needs" in refusal_of([(7, -1)])
 
 
+def test_a_file_that_lacks_a_serial_column_is_told_what_to_do(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (id SERIAL PRIMARY KEY, cents INT)")
+    (tmp_path / "a.csv").write_text("cents\n5\n7\n")
+    done = deltrie("load", tmp_path / "a.csv", "--table", "t", "--at", cluster[0].address)
+    assert done.returncode == 1 and "Give the column" in done.stderr and "gets its default" not in done.stderr
+    assert db.execute("SELECT * FROM t").fetchall() == []
+
+
 @pytest.mark.parametrize("good", [2, 70_000])
 @pytest.mark.parametrize("refusal_of", ["load", "copy"], indirect=True)
 def test_a_check_counts_a_files_rows_from_one(db, refusal_of, good):

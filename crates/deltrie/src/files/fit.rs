@@ -23,6 +23,8 @@ pub struct Fitter {
     path: PathBuf,
     table: String,
     columns: SchemaRef,
+    /// Whether a file that lacks each of the `columns` may be loaded all the same.
+    have_defaults: Vec<bool>,
     options: Options,
     partitions: Vec<Partition>,
     fitted_rows: usize,
@@ -34,6 +36,7 @@ impl Fitter {
             path: path.to_owned(),
             table: table.name.clone(),
             columns: table.signed_schema(),
+            have_defaults: (0..table.schema.fields().len()).map(|at| !table.has_default_of_sequence(at)).collect(),
             options: options.clone(),
             partitions,
             fitted_rows: 0,
@@ -75,13 +78,13 @@ impl Fitter {
         }
         let mut fields = Vec::new();
         let mut columns = Vec::new();
-        for (target, given) in self.columns.fields().iter().zip(given) {
+        for (at, (target, given)) in self.columns.fields().iter().zip(given).enumerate() {
             let name = target.name();
             if let Some((field, values)) = given {
                 let values = self.respelled(values, &SqlType::of_field(target))?;
                 fields.push(field.with_name(name).with_data_type(values.data_type().clone()).with_nullable(true));
                 columns.push(values);
-            } else if name != sql::DIFF {
+            } else if name != sql::DIFF && self.have_defaults[at] {
                 self.remark(&format!("it has no column \"{name}\", which gets its default, or NULL"));
             }
         }

@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
 use indicatif::{HumanCount, ProgressBar};
 use sql::{Relation, Rounding};
 use tokio::sync::mpsc;
 
 use super::digest::Digest;
+use super::load::retracts;
 use super::read::{Part, Parts};
 use super::{Definition, counted, exact, progress_bar};
 use crate::output::remark;
@@ -248,7 +249,14 @@ pub fn signed(
         columns.push(column);
     }
     let decoded = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+    let lacks_sequence = |(at, field): &(usize, &FieldRef)| {
+        table.has_default_of_sequence(*at) && rows.column_by_name(field.name()).is_none() && !retracts(rows)
+    };
     table.import(&decoded, rows_before + 1, now, rounding).map_err(|error| match error.message {
+        _ if let Some((_, field)) = table.schema.fields().iter().enumerate().find(lacks_sequence) => anyhow!(
+            "it has no column \"{}\", and a load can't draw from that column's sequence. Give the column, or use \\copy in psql",
+            field.name()
+        ),
         message if message.ends_with(sql::WOULD_ROUND) => anyhow!("{message}; --round allows that"),
         message if message.ends_with(sql::IS_AMBIGUOUS) => anyhow!("{message}; give --date-order dmy or mdy"),
         message if let Some(detail) = &error.detail => anyhow!("{message}. {}", detail.trim_end_matches('.')),
