@@ -57,6 +57,7 @@ def write(db, way, *rows):
         ("INT", "SET DEFAULT 6"),
         ("INT", "TYPE BIGINT USING coalesce(c, 0)"),
         ("INT", "TYPE BIGINT USING a"),
+        ("INT GENERATED ALWAYS AS IDENTITY", "DROP IDENTITY, ALTER c DROP NOT NULL"),
         ("NUMERIC(5, 1) DEFAULT 1.26", "TYPE NUMERIC(6, 2)"),
         ("TIMESTAMPTZ DEFAULT now()", "SET NOT NULL"),
     ],
@@ -71,6 +72,19 @@ def test_a_statement_that_leaves_out_such_a_column_retracts_only_its_own_rows(db
     assert db.execute("SELECT a, _diff FROM signed_rows('t') ORDER BY a").fetchall() == [(1, 1), (3, 1)]
     db.execute("INSERT INTO t (a, c, _diff) SELECT a, c, -1 FROM t")
     assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+@pytest.mark.parametrize("script", ["{}", "SELECT 1; {}; SELECT 1"], ids=["alone", "in a transaction"])
+@pytest.mark.parametrize("column", ["TIMESTAMPTZ DEFAULT now()", "UUID DEFAULT gen_random_uuid()"])
+def test_no_value_is_made_up_for_a_retraction_that_waits_for_its_row(db, column, script):
+    db.execute("CREATE TABLE t (a BIGINT)")
+    write(db, "insert", (1, -1), (2, 1))
+    db.execute("ALTER TABLE t ADD constant INT DEFAULT 1")
+    with pytest.raises(psycopg.DataError, match="negative counts"):
+        db.execute(script.format(f"ALTER TABLE t ADD c {column}"))
+    write(db, "insert", (1, 1))
+    db.execute(script.format(f"ALTER TABLE t ADD c {column}"))
+    assert db.execute("SELECT a, _diff FROM signed_rows('t')").fetchall() == [(2, 1)]
 
 
 def test_an_insert_may_ask_for_the_present_default(db):

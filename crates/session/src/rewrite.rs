@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::Int64Type;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::{Permission, Reading, StagedWrite};
 use parking_lot::Mutex;
 use sql::{
-    Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState,
-    StagedPart, Staging,
+    Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, Source, SqlState, StagedPart, Staging,
 };
 use tokio::sync::Semaphore;
 
@@ -194,7 +194,8 @@ impl Copy<'_> {
     /// Gives the time that the successor then equals.
     async fn all(&self) -> Result<Arc<Reading>> {
         let reading = self.frontend.node.read(None).await?;
-        self.write(reading.scan(self.scan.clone())).await.map(|()| reading)
+        let checked = |signed| self.carrier.check_contents(&signed).map(|()| signed);
+        self.write(reading.scan(self.scan.clone()).map(move |signed| checked(signed?)).boxed()).await.map(|()| reading)
     }
 
     async fn since(&self, copied: &Reading) -> Result<Arc<Reading>> {
@@ -211,7 +212,7 @@ impl Copy<'_> {
         Ok(latest)
     }
 
-    async fn write(&self, mut rows: SignedStream) -> Result<()> {
+    async fn write(&self, mut rows: BoxStream<'_, Result<RecordBatch>>) -> Result<()> {
         let Self { frontend: Frontend { node, .. }, carrier, permission, .. } = self;
         let under_way = &Semaphore::new(PARTS_AT_ONCE);
         let parts = async_stream::try_stream! {

@@ -181,6 +181,7 @@ impl Transaction {
         let carrier = Carrier::new([old, new.clone()], statement, catalog, session, now)?;
         let mut portions = Portions::new(&carrier);
         while let Some(mut signed) = rows.try_next().await? {
+            carrier.check_contents(&signed)?;
             while signed.num_rows() > 0 {
                 let kept = self.keep(&new, portions.carry_some(&mut signed)?, carrier.needs_new_keys());
                 kept.map_err(|error| error.with_hint("Outside a transaction, ALTER TABLE takes a table of any size."))?;
