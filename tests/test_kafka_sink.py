@@ -218,6 +218,18 @@ def test_it_takes_anothers_topic_only_if_it_is_told_to_and_never_out_of_a_backup
     assert upserted(node, topic) == [(1, "new")]
 
 
+def test_a_message_of_any_size_is_delivered_if_the_topic_takes_it(start_cluster, kafka):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "2GiB"])[0]
+    topic = kafka.topic(config={"max.message.bytes": "100000000"})
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT)")
+    create(node, topic, ", envelope = 'debezium'")
+    node.sql("INSERT INTO t VALUES (1, 0, %s)", ["x" * 17_000_000])
+    node.sql("UPDATE t SET n = 1")
+    node.sql("INSERT INTO t VALUES (2, 0, '')")
+    wait_delivered(node)
+    assert [(it["op"], len(it["after"]["body"])) for it in topic.values()] == [("c", 17e6), ("u", 17e6), ("c", 0)]
+
+
 def test_what_its_backlog_rests_on_is_dropped_only_once_it_has_caught_up(node, kafka):
     topic = kafka.topic()
     node.sql("CREATE TABLE old (id INT); CREATE TABLE new (id INT); CREATE MATERIALIZED VIEW t AS SELECT * FROM old")

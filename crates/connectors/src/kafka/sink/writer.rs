@@ -28,6 +28,10 @@ const REVIEW_SPACING: Duration = Duration::from_secs(1);
 /// The library then chooses.
 const ANY_PARTITION: i32 = -1;
 const MAX_BATCH_BYTES: u64 = 1_000_000;
+/// Of the messages that wait to be delivered, unless one alone takes more.
+const MAX_QUEUED_BYTES: u64 = 32 << 20;
+/// The library's limit on a message before compression. The topic's, which is after it, chooses within these.
+const MESSAGE_BYTES: (u64, u64) = (33_000_000, 1_000_000_000);
 
 pub struct Writer {
     settings: Settings,
@@ -46,6 +50,8 @@ pub struct Writer {
     /// Where the sink's messages end.
     ends: Ends,
     producer: BaseProducer<Context>,
+    /// The bytes sent since the library's queue was last emptied, if that has room for more than [`MAX_QUEUED_BYTES`].
+    queued_bytes: Option<u64>,
     in_transaction: bool,
     /// Of the time that is being written: how many messages it has so far,
     messages: u64,
@@ -72,9 +78,10 @@ impl Writer {
                 settings.topic.name
             )));
         }
+        let topic_bytes = of_topic.get("max.message.bytes").and_then(|bytes| bytes.parse::<u64>().ok());
+        let message_bytes = topic_bytes.unwrap_or(0).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);
         // Compression can also make a batch larger.
-        let batch_bytes = of_topic.get("max.message.bytes").and_then(|bytes| bytes.parse::<u64>().ok());
-        let batch_bytes = batch_bytes.map_or(MAX_BATCH_BYTES, |bytes| (bytes * 9 / 10).clamp(1, MAX_BATCH_BYTES));
+        let batch_bytes = topic_bytes.map_or(MAX_BATCH_BYTES, |bytes| (bytes * 9 / 10).clamp(1, MAX_BATCH_BYTES));
         let progress = progress::topic_of(&settings.topic);
         progress::create(&progress, inquiry.copies()?, &of_topic)?;
         let producer = settings.topic.client(&[
@@ -82,9 +89,8 @@ impl Writer {
             ("transaction.timeout.ms", &(u64::from(settings.transaction_seconds) * 1000).to_string()),
             ("compression.type", "lz4"),
             ("linger.ms", "2"),
-            ("queue.buffering.max.kbytes", "32768"),
-            // The topic decides how large one may be.
-            ("message.max.bytes", "33000000"),
+            ("queue.buffering.max.kbytes", &message_bytes.max(MAX_QUEUED_BYTES).div_ceil(1024).to_string()),
+            ("message.max.bytes", &message_bytes.to_string()),
             ("batch.size", &batch_bytes.to_string()),
         ])?;
         Ok(Self {
@@ -100,6 +106,7 @@ impl Writer {
             ends: Ends::new(),
             settings,
             producer,
+            queued_bytes: (message_bytes > MAX_QUEUED_BYTES).then_some(0),
             in_transaction: false,
             messages: 0,
             pairs: None,
@@ -322,9 +329,23 @@ impl Writer {
         headers: Option<OwnedHeaders>,
     ) -> Result<()> {
         self.begin()?;
+        self.make_room((key.unwrap_or_default().len() + payload.unwrap_or_default().len()) as u64)?;
         self.messages += 1;
         let record = BaseRecord::with_opaque_to(&self.settings.topic.name, 0).partition(partition);
         self.send(BaseRecord { key, payload, headers, ..record })
+    }
+
+    /// Keeps small messages from filling a queue that is sized for one very large one.
+    fn make_room(&mut self, bytes: u64) -> Result<()> {
+        let Some(mut queued_bytes) = self.queued_bytes else { return Ok(()) };
+        if queued_bytes + bytes > MAX_QUEUED_BYTES {
+            while let queued @ 1.. = self.producer.in_flight_count() {
+                self.wait_until(|writer| writer.producer.in_flight_count() < queued)?;
+            }
+            queued_bytes = 0;
+        }
+        self.queued_bytes = Some(queued_bytes + bytes);
+        Ok(())
     }
 
     fn begin(&mut self) -> Result<()> {
