@@ -172,7 +172,8 @@ impl Catalog {
             column.is_added &= varies && self.version() >= repr::Version::SECOND;
         }
         table.options.extend(definition.version_option());
-        let is_as_written = !definition.sql.is_empty() && !has_sequence && table == *saved;
+        let is_as_written =
+            !definition.sql.is_empty() && !has_sequence && table == *saved && !self.would_enforce_more(definition);
         if is_as_written { definition.sql.clone() } else { table.statement(&definition.name) }
     }
 

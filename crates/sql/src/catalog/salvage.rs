@@ -192,7 +192,7 @@ fn rebuild<T: Clone>(
     Some(Salvaged { sql: print(&kept), lacks })
 }
 
-fn lone_statement(sql: &str, edition: i16) -> Result<Alter> {
+pub(super) fn lone_statement(sql: &str, edition: i16) -> Result<Alter> {
     match &parse(&format!("EDITION {edition} {sql}"))?[..] {
         [Statement::Alter(statement)] => Ok(statement.clone()),
         _ => Err(invalid("it is not one CREATE")),

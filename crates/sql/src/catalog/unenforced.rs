@@ -3,7 +3,11 @@
 //! Drivers hide warnings. So a client gets one only by saying that it knows, and a statement that would need it enforced
 //! is refused. What is stored, restored or made by a source is taken as it is.
 
-use super::{Catalog, ConstraintKind, Form, Reference, Relation, SearchPath, WrittenName};
+use super::check::Check;
+use super::salvage::lone_statement;
+use super::{Catalog, Constraint, ConstraintKind, Definition, Form, Reference, Relation, SearchPath, WrittenName};
+use crate::bind::Binder;
+use crate::budget::Planning;
 use crate::statement::{Action, Command};
 use crate::{Alter, Error, Result};
 
@@ -64,6 +68,19 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// Whether a table's statement, as it was written, would now enforce a `CHECK` that an earlier version could not.
+    pub(super) fn would_enforce_more(&self, definition: &Definition) -> bool {
+        let Some(table) = self.by_id(definition.id) else { return false };
+        let can_be_enforced = |constraint: &Constraint| {
+            let ConstraintKind::Check { condition, is_valid: false } = &constraint.kind else { return false };
+            let mut binder = Binder::of_definition(self, table, &table.inputs);
+            Planning::Replay.run(|| Check::bind(&mut binder, table, &constraint.name, condition)).is_ok()
+        };
+        table.constraints().iter().any(can_be_enforced)
+            && lone_statement(&definition.sql, definition.edition.number())
+                .is_ok_and(|written| unenforced_check(&written, table).is_some())
     }
 }
 

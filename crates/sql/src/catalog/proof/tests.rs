@@ -62,6 +62,16 @@ fn sound_definitions_are_proved_whatever_has_been_renamed() {
 }
 
 #[test]
+fn a_check_that_only_a_later_version_could_enforce_stays_unenforced_in_a_copy() {
+    for check in ["code ~ similar_to_escape('a%')", "code ~~ like_escape('a!_%', '!')"] {
+        let first = Catalog::empty_at(repr::Version::FIRST);
+        let first = after(first, &format!("CREATE TABLE t (code TEXT, CHECK ({check}))"));
+        let unproved = first.raise_version(repr::Version::SECOND).catalog.unwrap().unproved();
+        assert!(unproved.is_empty(), "{unproved:#?}");
+    }
+}
+
+#[test]
 fn a_statement_that_fails_or_means_something_else_is_named() {
     let catalog = with_views();
     for (name, right, wrong, why) in [
