@@ -45,6 +45,23 @@ def test_a_write_that_is_larger_than_the_disks_leaves_them_empty(request, tmp_pa
 
 
 @in_namespace
+def test_a_source_gets_past_a_new_column_though_the_backlog_before_it_does_not_fit(request, tmp_path, start_cluster):
+    node = node_with_small_disks(tmp_path, start_cluster)
+    with Upstream() as upstream:
+        Following(node, upstream).create(TABLE)
+        node.sql("ALTER SOURCE shop PAUSE")
+        eventually(lambda: not upstream.sql("SELECT 1 FROM pg_replication_slots WHERE active"))
+        upstream.sql(insert(0, 1))
+        for _ in range(2 * DISK_MB):
+            upstream.sql("UPDATE t SET pad = repeat(md5(random()::TEXT), 32)")
+        upstream.sql("ALTER TABLE t ADD n INT DEFAULT 1")
+        upstream.sql("INSERT INTO t VALUES (0)")
+        node.sql("ALTER SOURCE shop RESUME")
+        eventually(lambda: node.sql("SELECT count(*) FROM shop.t") == [(1001,)], 240, "the source")
+        assert node.sql("SELECT * FROM shop.t ORDER BY id") == upstream.sql("SELECT * FROM t ORDER BY id")
+
+
+@in_namespace
 def test_a_deletion_that_does_not_fit_can_be_done_in_parts(request, tmp_path, start_cluster):
     node = node_with_small_disks(tmp_path, start_cluster)
     for first in range(0, 80, 4):

@@ -76,6 +76,8 @@ struct Stream<'a> {
     /// While it is pending, all rows are staged. It is published once the log has been received up to `widened_by`.
     widening: Widening,
     widened_by: Lsn,
+    /// Whether the rows before that take more than one part, and have yet to be published.
+    has_staged_backlog: bool,
     part_bytes: usize,
     /// Every transaction that committed before this has been received.
     received: Lsn,
@@ -137,6 +139,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
         layouts: log.layouts,
         widening,
         widened_by,
+        has_staged_backlog: false,
         part_bytes: StagedWrite::new(&task.node, task.permission()).part_bytes(),
         received: Lsn(position.offset),
         last_commit: Commit::before(position),
@@ -157,8 +160,13 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
         unreached: None,
     };
     let Err(end) = stream.run(log.first).await;
+    let has_staged_backlog = stream.has_staged_backlog;
     drop(stream);
     match end {
+        // All of it is one write, which would fill the disks again at every attempt.
+        End::Failed(Failure::Retry(error)) if has_staged_backlog && error.sqlstate == SqlState::DISK_FULL => {
+            Err(review::reload(task, writer, "the backlog before a new column does not fit on the disks").await.into())
+        }
         End::Failed(failure) => Err(failure),
         End::Widened => Ok(writer.flush().await?),
     }
@@ -296,6 +304,7 @@ impl Stream<'_> {
             self.finish_part().await?;
             self.staged = None;
             std::mem::take(&mut self.widening).publish(self.task, self.writer, position, &staged, |_| Ok(())).await?;
+            self.has_staged_backlog = false;
         } else {
             self.writer.send(position, &batches).await?;
         }
@@ -332,6 +341,7 @@ impl Stream<'_> {
 
     /// Adds `batches` to the staged write, which it begins if there is none.
     async fn stage(&mut self, batches: Batches) -> Result<Arc<StagedWrite>> {
+        self.has_staged_backlog |= self.widening.is_pending() && self.received < self.widened_by;
         let staged = if let Some(staged) = &self.staged {
             staged.clone()
         } else {
