@@ -201,6 +201,16 @@ def test_a_column_of_another_type_takes_what_it_can_hold(node, server):
     assert delivered(node, server, "t::text") == server.sql("SELECT expected::text FROM expected")
 
 
+def test_nulls_are_delivered_whatever_the_server_and_its_domains_say_of_them(node, server):
+    server.sql("CREATE DOMAIN span AS INT8RANGE NOT NULL; CREATE TABLE t (id INT PRIMARY KEY, tags TEXT[], v span)")
+    server.sql("ALTER DATABASE postgres SET array_nulls = off")
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, tags TEXT[], v INT4RANGE); INSERT INTO t VALUES (1, '{NULL}', '[1,2)')")
+    create(node, server)
+    assert delivered(node, server, "tags") == [([None],)]
+    node.sql("UPDATE t SET tags = '{a,NULL}'")
+    assert delivered(node, server, "tags") == [(["a", None],)]
+
+
 def test_a_column_that_is_replaced_by_one_that_cuts_gets_no_value(node, server):
     for side in node, server:
         side.sql("CREATE TABLE t (id INT PRIMARY KEY, v TIMESTAMP)")

@@ -25,7 +25,8 @@ const CONNECT_TIME_LIMIT: Duration = Duration::from_secs(10);
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 /// With the keepalives, the server lets go of the locks of a node that has vanished.
 const SETTINGS: &str = "-c DateStyle=ISO -c IntervalStyle=postgres -c TimeZone=UTC -c extra_float_digits=3 \
-    -c bytea_output=hex -c standard_conforming_strings=on -c statement_timeout=0 -c idle_in_transaction_session_timeout=0 \
+    -c array_nulls=on -c bytea_output=hex -c standard_conforming_strings=on -c statement_timeout=0 \
+    -c idle_in_transaction_session_timeout=0 \
     -c tcp_keepalives_idle=15 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=9";
 /// These are not among the settings, since older servers refuse their names.
 pub const LIFT_TIME_LIMITS: &str = "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings \

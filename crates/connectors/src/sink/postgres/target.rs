@@ -120,7 +120,7 @@ impl Target {
     pub async fn check_values(&self, client: &Client, field: &Field, texts: &StringArray) -> Result<()> {
         let Some((Column { name, declared, .. }, is_changed)) = self.doubt(field, texts) else { return Ok(()) };
         let query = format!("SELECT v FROM unnest($1) v WHERE {is_changed} LIMIT 1");
-        let changed = client.query_typed(&query, &[(&Vec::from_iter(texts), Type::TEXT_ARRAY)]).await;
+        let changed = client.query_typed(&query, &[(&Vec::from_iter(texts.iter().flatten()), Type::TEXT_ARRAY)]).await;
         let Some(row) = changed.map_err(|error| describe(&error))?.pop() else { return Ok(()) };
         let (table, value) = (&self.table, row.get::<_, &str>(0));
         let message = format!("column \"{name}\" of {table} is {declared}, and would round or cut {value:.100}");
