@@ -71,6 +71,23 @@ def test_the_times_that_it_fills_in_are_in_the_zone_that_its_table_reads_them_in
     assert eventually(lambda: node.sql("SELECT sent::text FROM without_zone")) == [("2023-11-14 22:13:20",)]
 
 
+def test_so_are_the_instants_of_its_messages(node, session, broker):
+    topic, columns = broker.topic(), "at TIMESTAMP PRIMARY KEY, instant TIMESTAMPTZ GENERATED ALWAYS AS (at) STORED"
+    stamps = ["01-01T12:00:00", "01-02T12:00:00.25Z", "01-03T12:00:00.1234567+09:00", "11-07T06:30:00Z", "01-04T12:00Z"]
+    topic.send(*({"at": f"2027-{stamp}"} for stamp in stamps))
+    topic.send(("2027-01-04T12:00Z", None), {"at": "2027-11-07T05:30:00Z"})
+    session.execute("SET TimeZone = 'America/New_York'")
+    session.execute(f"CREATE SOURCE s ({columns}) FROM KAFKA ({topic.options}, envelope = 'upsert', on_error = 'skip')")
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:7'"))
+    assert node.sql("SELECT at::text, instant::text FROM s ORDER BY 1") == [
+        ("2027-01-01 12:00:00", "2027-01-01 17:00:00+00"),
+        ("2027-01-02 07:00:00.25", "2027-01-02 12:00:00.25+00"),
+        ("2027-11-07 01:30:00", "2027-11-07 06:30:00+00"),
+    ]
+    [(too_fine,), (twice,)] = node.sql("SELECT reason FROM system.rejected_records ORDER BY position")
+    assert "round" in too_fine and "comes twice" in twice
+
+
 @pytest.mark.parametrize("name", ["stage", "shop.stage"])
 def test_its_types_are_found_on_the_search_path(node, session, broker, name):
     topic = broker.topic()

@@ -8,7 +8,9 @@
 
 **Fix:** The statement runs in the session's zone and on its path, and its warnings are passed on. The table stays in `public`, where the first release put it. Backups and dumps print its definition as any table's.
 
-That alone would have lost other rows: a `time_column` of type `TIMESTAMP` was filled in UTC, and would have expired nine hours early in Tokyo. It is now filled in the table's zone. Defaults already were.
+That alone would have lost other rows: a `time_column` of type `TIMESTAMP` was filled in UTC, and would have expired nine hours early in Tokyo. Our first fix moved only that column into the table's zone. Defaults already were in it.
+A model that attacked the fix then lost rows whose messages name their instants, as `...Z` and Avro's timestamps do. Now every instant that goes into a `TIMESTAMP` of such a table is moved.
+To reject them would have stopped sources of JDBC's users, whose sessions have a zone unasked. Only a primary key is rejected, in an hour that comes twice, since two rows could get one key. Items of arrays are not moved.
 A node of the first release can't do that, so such a source is refused during an upgrade. That refusal has no test.
 
 A default from a sequence is refused where a message could need it. To refuse every `SERIAL` would have broken Debezium's sources, whose columns are copied from the upstream.
@@ -17,5 +19,5 @@ We read the other statements that connectors write. A PostgreSQL source already 
 
 **Test:** `tests/test_kafka_columns.py`.
 
-**Cost:** Sources that exist keep UTC and their types. One that is created anew by the same text in another zone reads a `TIMESTAMP` in that zone, even if its messages mean UTC, as a table does.
+**Cost:** Sources that exist keep UTC and their types. One that is created anew by the same text in another zone reads a `TIMESTAMP` in that zone, as a table does, even if its messages name none and mean UTC.
 `SERIAL` is refused in JSON or Avro without an envelope, even if every message has that column.

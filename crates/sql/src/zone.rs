@@ -95,11 +95,6 @@ impl Zone {
         matches!(self.rules, Rules::Fixed { ahead_micros: 0 })
     }
 
-    /// What its clocks show at an instant. Both are in microseconds since 1970.
-    pub fn local_micros(&self, instant: i64) -> i64 {
-        instant.saturating_add(self.rules.ahead_micros(instant))
-    }
-
     pub(crate) fn rules(&self) -> &Rules {
         &self.rules
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use node::Time;
 use repr::{TimeZone, Version};
-use sql::{Error, Relation, Result, Rounding, SqlState, SqlType, Zone};
+use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType, Zone};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
@@ -74,6 +74,7 @@ pub struct Decoded {
 pub struct Decoder {
     rules: Rules,
     columns: Columns,
+    local_columns: Vec<usize>,
     /// How plain JSON writes each column.
     spellings: Vec<Spelling>,
     debezium: debezium::Schemas,
@@ -98,13 +99,10 @@ impl Rules {
                         "Declare it as a plain integer if the messages have it. To number them, use offset_column.",
                     ));
             }
-        } else if let Some(&(_, column)) = self.metadata.iter().find(|it| it.0 == Metadata::Time)
-            && SqlType::of_field(table.schema.field(column)) == TIMESTAMP
-            && !table.zone().is_utc()
-        {
+        } else if let Some(column) = local_columns(table).next() {
             // A node of the first release would fill it in UTC.
-            return Err(Error::unsupported("during an upgrade, a time_column without a zone in a table that has one")
-                .with_hint(format!("Declare \"{}\" as TIMESTAMPTZ.", name(column))));
+            return Err(Error::unsupported("during an upgrade, a source with a TIMESTAMP and a time zone")
+                .with_hint(format!("Declare \"{}\" as TIMESTAMPTZ, or first SET TIME ZONE 'UTC'.", name(column))));
         }
         if self.envelope == Envelope::Debezium { debezium::check_columns(table) } else { Ok(()) }
     }
@@ -118,6 +116,12 @@ impl Rules {
     }
 }
 
+/// The `TIMESTAMP` columns of a table that reads them in another zone than UTC.
+fn local_columns(table: &Relation) -> impl Iterator<Item = usize> {
+    let is_local = |column: &usize| SqlType::of_field(table.schema.field(*column)) == TIMESTAMP;
+    (0..table.schema.fields().len()).filter(move |column| !table.zone().is_utc() && is_local(column))
+}
+
 fn has_generated_key(table: &Relation) -> bool {
     table.layout.iter().flat_map(|layout| &layout.key).any(|&column| table.is_generated(column))
 }
@@ -129,6 +133,7 @@ impl Decoder {
             spellings: columns.types.iter().map(Spelling::plain).collect(),
             debezium: debezium::Schemas::new(&columns.table, rules.decimals),
             record: Record::default(),
+            local_columns: local_columns(&columns.table).collect(),
             columns,
             rules,
         }
@@ -242,7 +247,9 @@ impl Decoder {
             }
             key.ok_or("it has no key, and its value lacks the primary key")?;
         }
+        self.localize(&mut row)?;
         if let Some(old) = &mut replaced {
+            self.localize(old)?;
             for &column in &self.columns.primary_key {
                 if old[column].text().is_none() {
                     old[column] = row[column].clone();
@@ -254,6 +261,24 @@ impl Decoder {
         }
         push(&row, diff);
         Ok(doubt)
+    }
+
+    /// Gives each `TIMESTAMP` that names its zone the reading that the table takes for the same instant.
+    fn localize(&self, row: &mut Row) -> Result<(), Reason> {
+        let Columns { table, primary_key, .. } = &self.columns;
+        for &column in &self.local_columns {
+            let Some((reading, is_exact)) = row[column].text().and_then(|it| table.zone().reading_at(it)) else {
+                continue;
+            };
+            if !is_exact && table.kind == Kind::UpsertTable && primary_key.contains(&column) {
+                let (name, zone) = (table.schema.field(column).name(), table.zone().name());
+                return Err(format!(
+                    "its key has {reading}, which comes twice in {zone}; make \"{name}\" a TIMESTAMPTZ"
+                ));
+            }
+            row[column] = Cell::Text(reading.into());
+        }
+        Ok(())
     }
 
     /// Fills what `row` lacks of the primary key from a message's key. A key of one column may be just its text.
@@ -289,8 +314,8 @@ impl Metadata {
             Self::Partition => Some(message.partition.to_string().into()),
             Self::Offset => Some(message.offset.to_string().into()),
             Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
-            Self::Time if *to == TIMESTAMP => {
-                message.time_ms.map(|ms| spelling::timestamp(zone.local_micros(ms.saturating_mul(1000))).into())
+            Self::Time if !zone.is_utc() => {
+                message.time_ms.map(|ms| (spelling::timestamp(ms.saturating_mul(1000)) + "+00").into())
             }
             Self::Time => message.time_ms.map(|ms| spelling::timestamp(ms.saturating_mul(1000)).into()),
         })

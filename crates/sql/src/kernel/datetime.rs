@@ -6,7 +6,7 @@
 use chrono::NaiveDate;
 
 use super::MICROS_PER_DAY;
-use crate::zone::Rules;
+use crate::zone::{Rules, Zone};
 
 pub(super) const MICROS_PER_SECOND: i64 = 1_000_000;
 pub(super) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
@@ -124,6 +124,24 @@ impl DateTime {
         let shown = i128::from(self.days) * i128::from(MICROS_PER_DAY) + i128::from(self.micros);
         let shown = shown.try_into().ok()?;
         assumed.map_or(Some(shown), |assumed| self.zone.as_ref().unwrap_or(assumed).instant_of(shown))
+    }
+}
+
+impl Zone {
+    /// What its clocks show at the instant that `text` names, with all the digits of its fraction, and whether that reading
+    /// stands for the same instant again. `None` unless `text` is a timestamp that names its zone.
+    pub fn reading_at(&self, text: &str) -> Option<(String, bool)> {
+        let text = text.trim();
+        let parsed = DateTime::parse(text).filter(|parsed| parsed.zone.is_some())?;
+        let after_point = text.rsplit_once('.').filter(|(before, _)| before.contains([' ', 'T', 't', ':']));
+        let fraction = after_point.map(|(_, rest)| Cursor(rest).digits());
+        let instant = parsed.timestamp(Some(self.rules()))?.checked_sub(fraction.map_or(Some(0), fraction_micros)?)?;
+        let (shown, mut reading) = (self.rules().shown_at(instant)?, String::new());
+        crate::print::timestamp(&mut reading, shown).ok()?;
+        if let Some(digits) = fraction {
+            reading.insert_str(reading.trim_end_matches(" BC").len(), &format!(".{digits}"));
+        }
+        Some((reading, self.rules().instant_of(shown) == Some(instant)))
     }
 }
 
