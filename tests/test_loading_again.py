@@ -362,6 +362,16 @@ def test_a_file_is_known_without_its_column_though_another_has_changed(db, load,
     load(again)
 
 
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_a_file_may_retract_rows_that_were_loaded_before_a_column_was_dropped(db, load, tmp_path, is_corrected):
+    db.execute("CREATE TABLE t (n INT, price INT, gone INT)")
+    load(write(tmp_path / "a.csv", "n,price,gone", *(f"{n},{n % 5},0" for n in range(1000))))
+    db.execute("ALTER TABLE t DROP gone")
+    corrected = [f"{n},9,1" for n in range(0, 1000, 10) if is_corrected]
+    load(write(tmp_path / "b.csv", "n,price,_diff", *(f"{n},{n % 5},-1" for n in range(1000)), *corrected))
+    assert len(numbers(db)) == len(corrected)
+
+
 @pytest.mark.parametrize("count", [10, 2000])
 def test_the_same_values_in_another_column_are_new(db, load, tmp_path, count):
     db.execute("CREATE TABLE t (gone INT, n INT, debit INT, credit INT)")

@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use arrow::array::{Array, RecordBatch};
 use node::Time;
+use sql::DIFF;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{FirstRow, Loads};
 use crate::files::fit::Fitter;
 use crate::files::folders::Input;
+use crate::files::load::retracts;
 use crate::files::options::Options;
 use crate::files::{current_time, read, send, signed_rows};
 
@@ -67,6 +69,7 @@ impl<const MAX: usize> Least<MAX> {
 
 impl Loads<'_> {
     /// Whether the table has three in five of the file's rows with these `numbers`, in the columns that the file gives.
+    /// Retractions say nothing, since their rows are meant to be there.
     pub(super) async fn has_most(
         &mut self,
         input: &Input,
@@ -74,13 +77,15 @@ impl Loads<'_> {
         numbers: &BTreeSet<usize>,
     ) -> Result<bool> {
         let now = Time(current_time(&mut self.client).await?);
-        let conditions = self.rows_of(input, numbers, now)?.into_iter().map(|row| first.condition_for(&row));
+        let rows = self.rows_of(input, numbers, now)?;
+        let conditions = rows.iter().filter(|row| !retracts(row)).map(|row| first.condition_for(row));
         let conditions = conditions.collect::<Result<BTreeSet<_>>>()?;
-        if conditions.is_empty() {
+        if 4 * conditions.len() <= rows.len() {
             return Ok(false);
         }
         let cases = String::from_iter(conditions.iter().enumerate().map(|(at, it)| format!(" WHEN {it} THEN {at}")));
-        let (query, mut found) = (format!("SELECT DISTINCT CASE{cases} END FROM {}", signed_rows(&self.table.name)), 0);
+        let query = format!("SELECT DISTINCT CASE{cases} END FROM {} WHERE {DIFF} > 0", signed_rows(&self.table.name));
+        let mut found = 0;
         let count = |rows: RecordBatch| {
             found += rows.num_rows() - rows.column(0).logical_null_count();
             Ok(())
