@@ -285,6 +285,25 @@ def test_a_create_may_build_on_what_is_later_than_the_snapshot(cluster, db, crea
     db.execute("COMMIT")
 
 
+@pytest.mark.parametrize("can_move", [True, False])
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [("ADD c INT DEFAULT 3", {"a": 1, "b": 2, "c": 3}), ("DROP a, ADD c INT DEFAULT 3", {"b": 2, "c": 3})],
+)
+def test_a_copy_of_a_table_that_was_altered_since_the_snapshot_has_its_columns(cluster, db, change, expected, can_move):
+    db.execute("CREATE TABLE seen (n INT); CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 2)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM seen")
+    cluster[1].sql(f"ALTER TABLE t {change}")
+    if can_move:
+        db.execute("CREATE TABLE copied AS SELECT * FROM t; COMMIT")
+        assert db.execute("SELECT to_json(copied) FROM copied").fetchall() == [(expected,)]
+    else:
+        cluster[1].sql("INSERT INTO seen VALUES (1)")
+        with pytest.raises(errors.SerializationFailure):
+            db.execute("CREATE TABLE copied AS SELECT * FROM t")
+        db.execute("ROLLBACK")
+
+
 def test_a_migration_that_has_read_before_its_lock_copies_all_rows(cluster, db):
     db.execute("CREATE TABLE seen (a INT); CREATE TABLE scans (a INT)")
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM seen")

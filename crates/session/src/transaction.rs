@@ -115,8 +115,6 @@ struct State {
     now: Option<Time>,
     /// Whether `reading` is older than a change that this transaction has made to the catalog.
     catalog_changed: bool,
-    /// Whether that change needs something which `reading` lacks.
-    builds_on_later: bool,
     /// Whether a statement may have shown or stored the time of `reading`.
     has_told_time: bool,
     /// Kept only at the levels that repeat reads.
@@ -431,21 +429,27 @@ impl Transaction {
         self.state.now = now;
     }
 
-    /// After a change to the catalog. The snapshot stays unless the change builds on something later, or the transaction is a
-    /// migration: what that copies from a table that it has locked should not lack the rows since some earlier read.
+    /// After a change to the catalog, which was worked out on the latest. The snapshot stays if it has the same definitions,
+    /// except in a migration: what that copies from a table that it has locked should not lack the rows since some earlier read.
     async fn fit_snapshot_to_changes(&mut self) -> Result<()> {
-        self.require_of_snapshot(|_| true);
-        let must_move = std::mem::take(&mut self.state.builds_on_later) || self.state.has_locked_tables;
-        if must_move || !self.state.redefined.is_empty() { self.extend_snapshot().await } else { Ok(()) }
+        let Some(snapshot) = &self.state.reading else { return Ok(()) };
+        let latest = self.node.known_catalog();
+        let is_migration = self.state.has_locked_tables || !self.state.redefined.is_empty();
+        if !is_migration && snapshot.catalog().has_lasting_definitions_of(&latest) {
+            // The session's may have been committed just for this change.
+            let wider = Arc::new(snapshot.with_temporary_schemas_of(&latest));
+            if self.preview(wider.catalog()).is_ok() {
+                self.state.reading = Some(wider);
+                return Ok(());
+            }
+        }
+        self.extend_snapshot().await
     }
 
-    /// Notes that a change builds on something later than the snapshot, unless that has the earlier changes and `is_enough`.
-    pub fn require_of_snapshot(&mut self, is_enough: impl FnOnce(&Arc<Catalog>) -> bool) {
-        let Some(snapshot) = self.state.reading.as_ref().filter(|_| self.has_fixed_time()) else { return };
-        // The session's may have been committed just for this change.
-        let snapshot = Arc::new(snapshot.with_temporary_schemas_of(&self.node.known_catalog()));
-        self.state.builds_on_later |= !self.preview(snapshot.catalog()).is_ok_and(|catalog| is_enough(&catalog));
-        self.state.reading = Some(snapshot);
+    /// The catalog that its statements are run in, if they all read one time.
+    pub fn snapshot_catalog(&mut self) -> Result<Option<Arc<Catalog>>> {
+        let snapshot = self.state.reading.clone().filter(|_| self.has_fixed_time());
+        snapshot.map(|snapshot| self.preview(snapshot.catalog())).transpose()
     }
 
     /// Moves to the latest time if the transaction would have gone just the same had it begun then. Otherwise it stays,

@@ -72,12 +72,17 @@ impl Connection {
     async fn create_as(&mut self, statement: &Alter, parameters: &[ScalarValue]) -> Result<String> {
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let (create, insert) = self.session.table_of_query(&catalog, statement)?;
-        self.transaction.require_of_snapshot(|catalog| self.session.table_of_query(catalog, statement).is_ok());
         let steps_before = self.transaction.deferred_count();
-        self.change_catalog(Change::Relation(self.caller.signed(create)), false).await?;
+        self.change_catalog(Change::Relation(self.caller.signed(create.clone())), false).await?;
         match insert.filter(|_| self.transaction.deferred_count() > steps_before) {
             Some(insert) => {
-                Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0))
+                let (rows, _) = self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?;
+                if rows > 0
+                    && let Some(then) = self.transaction.snapshot_catalog()?
+                {
+                    self.session.require_same_table(&then, statement, &create)?;
+                }
+                Ok(format!("SELECT {rows}"))
             }
             None => Ok("CREATE TABLE AS".to_owned()),
         }

@@ -144,10 +144,6 @@ impl Transaction {
         }
         let (steps_before, charged_bytes) = (self.state.deferred.len(), self.deferred_bytes());
         let notices = add(&mut self.state.deferred)?;
-        // `IF NOT EXISTS` may have found what the snapshot lacks.
-        if self.state.catalog_changed && self.state.deferred.len() == steps_before {
-            self.require_of_snapshot(|catalog| change.apply(catalog).is_ok_and(|altered| altered.catalog.is_none()));
-        }
         let more_bytes = self.deferred_bytes() - charged_bytes;
         if more_bytes > 0 && self.memory.try_grow(more_bytes).is_err() {
             self.state.deferred.truncate(steps_before);

@@ -31,6 +31,18 @@ impl Catalog {
         seen
     }
 
+    /// Whether it has the relations, types, sequences and schemas of `other`, but for those that are temporary.
+    pub fn has_lasting_definitions_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|catalog| {
+            let temporary = catalog.ids_in(is_temporary);
+            let relations = Vec::from_iter(catalog.relations().filter(|it| !temporary.contains(&it.id)));
+            let objects = catalog.objects().filter(|it| !temporary.contains(&it.id));
+            (relations, Vec::from_iter(objects.map(|it| (it.id, &it.name, it.as_enum()))), catalog.version())
+        });
+        (ours.0.len(), &ours.1, ours.2) == (theirs.0.len(), &theirs.1, theirs.2)
+            && ours.0.iter().zip(&theirs.0).all(|(one, other)| one.is_defined_as(other))
+    }
+
     /// This catalog, with the temporary schemas that a `later` one has gained. They are empty here.
     pub fn with_temporary_schemas_of(&self, later: &Self) -> Self {
         let mut catalog = self.clone();

@@ -27,6 +27,15 @@ impl Session {
         }
     }
 
+    /// Fails if the query of `statement` has other columns in the `catalog` of its rows than in the one that gave `create`.
+    pub fn require_same_table(&self, catalog: &Arc<Catalog>, statement: &Alter, create: &Alter) -> Result<()> {
+        if self.table_of_query(catalog, statement).is_ok_and(|(then, _)| then.text != create.text) {
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "another session has changed the query's columns")
+                .with_hint("Run the transaction again."));
+        }
+        Ok(())
+    }
+
     /// Gives the `CREATE TABLE`, and the `INSERT` unless the statement says `WITH NO DATA`.
     pub fn table_of_query(&self, catalog: &Arc<Catalog>, statement: &Alter) -> Result<(Alter, Option<Statement>)> {
         let Command::CreateAs { name, if_not_exists, columns, with, query, has_data } = &*statement.command else {
