@@ -14,4 +14,4 @@ since we need our own row to tell a whole old row from a key.
 
 **Test:** `test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array` in `tests/test_kafka_decoding.py`, and the one after it. What is open is in `tests/known_bugs/test_debezium.py`.
 
-**Cost:** Without `REPLICA IDENTITY FULL`, a true NULL in such an update is rejected too. Until a column has been noted, its arrays are measured, which was not timed.
+**Cost:** Without `REPLICA IDENTITY FULL`, a true NULL in such an update is rejected too, as [a repeat](bug-new-debeziums-repeats-can-stop-a-source.md) can be. Until a column has been noted, its arrays are measured, which was not timed.

@@ -14,6 +14,7 @@ That does not help if such a column has since got its old value back, or is not 
 So a task also remembers digests of at least the last 100,000 events whose NULLs it has accepted, and accepts them again. A digest has the rows, the place in the upstream's log and the commit's time. We did not compare places, which start again when the upstream is replaced: a new event that passed for a repeat would store its NULL in silence.
 
 **Still open:** Such a repeat still stops the source if the task has restarted since the original, or has forgotten it. The digests are too many to save with each offset. Reading the topic backwards for the original was not tried.
+Since [absent rows are doubted](bug-new-debeziums-null-erased-an-absent-rows-array.md), so does the repeat of an update whose row has been deleted, if any row has had a long array in that column. A model that attacked that fix found it. We kept the fix, since a stop is better than a lost array.
 
 **Test:** `test_debezium_may_send_whole_rows_twice` and the two after it, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
 

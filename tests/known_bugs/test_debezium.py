@@ -45,3 +45,27 @@ def test_debezium_may_repeat_an_update_that_the_source_read_before_it_restarted(
     if "may stand for" in (error or ""):
         raise KnownIssue(error)
     assert error is None
+
+
+@certain_known_issue
+def test_debezium_may_repeat_the_update_of_a_row_that_has_since_been_deleted(start_cluster, broker):
+    """Only another row has ever had a long array."""
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    topic, row = broker.topic(), {"id": 2, "v": None}
+    events = [{"op": "c", "after": {"id": 1, "v": [0.5] * 999}}, {"op": "c", "after": row}]
+    events += [{"op": "u", "after": row, "source": {"lsn": 1, "ts_ms": 1}}, {"op": "d", "before": row}]
+
+    def error_after(messages, offset):
+        topic.send(*messages)
+        done = f"SELECT error FROM system.sources WHERE position = '0:{offset}' OR state = 'stopped'"
+        return eventually(lambda: cluster[0].sql(done))[0][0]
+
+    cluster[0].sql(f"CREATE SOURCE s (id INT PRIMARY KEY, v FLOAT8[]) FROM KAFKA ({topic.options}, envelope = 'debezium')")
+    assert error_after(events, 4) is None
+    cluster[0].kill()
+    cluster[0].start()
+    cluster.wait_ready()
+    error = error_after(events[2:], 6)
+    if "may stand for" in (error or ""):
+        raise KnownIssue(error)
+    assert error is None
