@@ -58,3 +58,13 @@ def test_a_grant_does_not_fall_on_a_new_user_of_the_same_name(start_cluster, cha
         with pytest.raises(errors.SerializationFailure):
             granter.execute("COMMIT")
     assert node.sql("SELECT has_table_privilege('ann', 't', 'select')") == [(False,)]
+
+
+def test_a_grant_commits_though_its_user_got_a_new_password_since_the_snapshot(start_cluster):
+    node = start_cluster()[0]
+    node.sql("CREATE TABLE t (n INT); CREATE USER ann PASSWORD 'first'")
+    with node.connect() as granter:
+        granter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        node.sql("ALTER USER ann PASSWORD 'second'")
+        granter.execute("GRANT SELECT ON t TO ann; SELECT * FROM t; COMMIT")
+    assert node.sql("SELECT has_table_privilege('ann', 't', 'select')") == [(True,)]

@@ -208,3 +208,22 @@ def test_a_restart_at_the_beginning_commits_whatever_others_have_drawn(cluster, 
         migration.execute("ALTER SEQUENCE s RESTART")
         db.execute("SELECT nextval('s') FROM generate_series(1, 200)")
     assert db.execute("SELECT nextval('s')").fetchone() == (1,)
+
+
+DRAWS = "SELECT nextval('s') FROM generate_series(1, 1000)"
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t", "SELECT 1"), ("BEGIN; LOCK TABLE t", DRAWS)],
+    ids=["draws since its snapshot", "draws under its lock"],
+)
+def test_a_restart_that_goes_back_commits_after(cluster, db, before, after):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT); SELECT setval('s', 10)")
+    with cluster[1].connect() as migration:
+        migration.execute(before)
+        db.execute(DRAWS if "LOCK" in before else f"{DRAWS}; INSERT INTO t VALUES (1)")
+        migration.execute("ALTER SEQUENCE s RESTART WITH 5")
+        db.execute(after)
+        migration.execute("SELECT * FROM t; COMMIT")
+    assert db.execute("SELECT nextval('s')").fetchone() == (5,)

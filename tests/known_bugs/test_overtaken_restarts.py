@@ -1,4 +1,4 @@
-"""A transaction that has locked a table learns only of new blocks of a sequence that it restarts."""
+"""A transaction that has locked a table does not learn of draws from a sequence that it restarts behind the mark."""
 
 import contextlib
 

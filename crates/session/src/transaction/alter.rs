@@ -62,7 +62,7 @@ impl Transaction {
             }
         }
         // After a wait, its names may stand for other tables.
-        let (latest, tried) = loop {
+        let (latest, mut tried) = loop {
             let latest = self.node.catalog().await?;
             self.frontend.access.require(&self.caller, change.rights(&self.caller.name))?;
             statement.map_or(Ok(()), |_| self.state.used.check_names(&latest))?;
@@ -78,7 +78,9 @@ impl Transaction {
             return Ok(ReadyChange(Rest::Make(change)));
         }
         // The commit must learn of others' draws. Writers that a lock keeps out draw too, but they will fail instead.
-        if self.state.lock.is_none() {
+        if self.state.lock.is_some() {
+            tried.allow_draws();
+        } else {
             let moved = tried.sequences_moved_back();
             moved.iter().filter_map(|id| latest.object(*id)).try_for_each(|it| self.sequences.void_blocks(it))?;
         }

@@ -86,6 +86,11 @@ impl Tried {
         moved.filter(|it| it.is_behind && !it.sequence.is_provisional()).map(|it| it.sequence).collect()
     }
 
+    /// Lets it commit whatever others draw from [those](Self::sequences_moved_back).
+    pub fn allow_draws(&mut self) {
+        self.step.iter_mut().for_each(|(step, _)| step.footprint.moved.retain(|it| !it.is_behind));
+    }
+
     pub fn drops(&self, id: RelationId) -> bool {
         self.step.iter().any(|(step, _)| step.footprint.dropped.contains(&id))
     }

@@ -34,7 +34,7 @@ pub(super) struct Footprint {
 /// A restart that is not meant to give values again, and so must not be overtaken.
 pub(super) struct Move {
     pub sequence: RelationId,
-    /// The first value that no node had taken before it.
+    /// The first value that no node had taken before it, negated if the sequence falls.
     mark: i128,
     /// Whether it goes back from there, perhaps only to values that nodes have taken and not yet given.
     pub is_behind: bool,
@@ -98,8 +98,8 @@ impl Footprint {
         let move_of = |&sequence: &RelationId| {
             let [old, new] = [before, after].map(|catalog| catalog.object(sequence)?.sequence());
             let (old, new) = old.zip(new).filter(|(old, new)| new.next != i128::from(old.start))?;
-            let is_behind = (new.next - old.next) * i128::from(new.increment.signum()) < 0;
-            Some(Move { sequence, mark: old.next, is_behind })
+            let [mark, next] = [old, new].map(|it| it.next * i128::from(new.increment.signum()));
+            Some(Move { sequence, mark, is_behind: next < mark })
         };
         let moved = started.iter().filter_map(move_of).collect();
         let gone = before.objects().filter(|old| after.object(old.id).is_none());
@@ -136,7 +136,7 @@ impl Footprint {
         }
         let is_overtaken = |it: &&Arc<Object>| {
             let [first, now] = [self, again].map(|run| run.moved.iter().find(|moved| moved.sequence == it.id));
-            first.zip(now).is_some_and(|(first, now)| now.is_behind && now.mark != first.mark)
+            first.zip(now).is_some_and(|(first, now)| now.is_behind && now.mark > first.mark)
         };
         if let Some(sequence) = again.objects.iter().find(is_overtaken) {
             return Err(conflict(format!("Others have drawn from \"{}\" up to its new start.", sequence.name)));

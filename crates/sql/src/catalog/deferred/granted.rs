@@ -31,7 +31,9 @@ impl Granted {
     /// Fails if its names now stand for something else.
     pub fn confine(&self, change: &Change, committed: &Catalog, before: &Catalog, after: Catalog) -> Result<Catalog> {
         let again = Self::of(change, committed, before)?;
-        if self.verifier.as_ref().zip(again.verifier.as_ref()).is_some_and(|(first, now)| first != now) {
+        // A preview may be of a snapshot that is older than the change.
+        let is_commit = !committed.next_id.is_provisional();
+        if is_commit && self.verifier.as_ref().zip(again.verifier.as_ref()).is_some_and(|(first, now)| first != now) {
             return Err(conflict("The user that it changes has been replaced, or has a new password.".to_owned()));
         }
         let added = &again.on - &self.on;
