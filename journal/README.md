@@ -553,6 +553,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Kafka position did not say what it was in](bugs/bug-new-a-kafka-position-did-not-say-what-it-was-in.md)
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
 - [A Kafka sink needed a right that was not documented](bugs/bug-new-a-kafka-sink-needed-a-right-that-was-not-documented.md)
+- [A Kafka sink never sent a message of over 33 MB](bugs/bug-new-a-kafka-sink-never-sent-a-message-of-over-33-mb.md)
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
 - [A Kafka source ignored its creator's zone and path](bugs/bug-new-a-kafka-source-ignored-its-creators-zone.md)
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
@@ -574,6 +575,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A link outlived its task](bugs/bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
 - [A load kept the time of its first run](bugs/bug-new-a-load-kept-the-time-of-its-first-run.md)
+- [A load promised a `SERIAL` column's default](bugs/bug-new-a-load-promised-a-serial-columns-default.md)
 - [A load was doubled after going back](bugs/bug-new-a-load-was-doubled-after-going-back.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
 - [A load's retractions miss a time that was made up](bugs/bug-new-a-loads-retractions-miss-a-made-up-time.md)
@@ -594,6 +596,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A mistaken type kept a table out of a restore](bugs/bug-new-a-mistaken-type-kept-a-table-out-of-a-restore.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
+- [A new column staged a source's whole backlog](bugs/bug-new-a-new-column-staged-a-sources-whole-backlog.md)
 - [A new column's type was altered unseen](bugs/bug-new-a-new-columns-type-was-altered-unseen.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A new file is taken for one that the last release loaded](bugs/bug-new-a-new-file-is-taken-for-one-that-the-last-release-loaded.md)
@@ -690,6 +693,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink went on after an unclean election had cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
+- [A sink obeyed its server's `array_nulls`](bugs/bug-new-a-sink-obeyed-array-nulls.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
 - [A sink overwrote a row with one whose key was equal there](bugs/bug-new-a-sink-overwrote-a-row-with-an-equal-key.md)
 - [A sink waited on a frozen backend](bugs/bug-new-a-sink-waits-on-a-frozen-backend.md)
@@ -797,6 +801,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An added column hid its new domain's default](bugs/bug-new-an-added-column-hid-its-new-domains-default.md)
 - [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
 - [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
+- [An early retraction got a value of its own](bugs/bug-new-an-early-retraction-got-a-value-of-its-own.md)
 - [An empty CITEXT was loaded as NULL](bugs/bug-new-an-empty-citext-was-loaded-as-null.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bugs/bug-new-an-empty-snapshot-replaced-good-ones.md)
 - [An error quoted a value that its reader may not read](bugs/bug-new-an-error-quoted-a-value-that-its-reader-may-not-read.md)
@@ -822,6 +827,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
 - [An upgrade stopped a table with a domain over enums](bugs/bug-new-an-upgrade-stopped-a-table-with-a-domain-over-enums.md)
+- [A check from before the upgrade failed every backup](bugs/bug-new-an-upgraded-check-failed-every-backup.md)
 - [An upgraded source stopped at the sinks' table](bugs/bug-new-an-upgraded-source-stopped-at-the-sinks-table.md)
 - [An upgraded view read another table's signed rows](bugs/bug-new-an-upgraded-view-read-another-tables-signed-rows.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
