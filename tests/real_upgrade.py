@@ -15,7 +15,7 @@ from contextlib import closing
 from pathlib import Path
 from unittest import mock
 
-from harness import BINARY, Cluster, eventually
+from harness import BINARY, Cluster, Subscriber, eventually
 from harness.upstream import Upstream
 from random_sql import engines, scenario
 from random_sql.trial import CREATE_MOOD, writing
@@ -43,6 +43,15 @@ def connect_both_ways(node, upstream):
     node.sql(f"CREATE SINK back FROM totals INTO POSTGRES ({connection}, table = 'totals', key = 'shop')")
 
 
+def subscribe_through_a_new_column(node):
+    node.sql("CREATE TABLE widened (a INT)")
+    with Subscriber(node, "SELECT * FROM widened") as subscriber:
+        subscriber.next()
+        node.sql("ALTER TABLE widened ADD b INT")
+        node.sql("INSERT INTO widened VALUES (1, 2)")
+        assert subscriber.through(node.sql("SELECT current_tick()")[0][0]) == {(1,): 1}
+
+
 def roll(cluster, upstream, made):
     is_over = threading.Event()
 
@@ -58,6 +67,8 @@ def roll(cluster, upstream, made):
                 node.restart()
                 cluster.wait_ready().wait_whole()
                 write(node, made, [step])
+                if node is cluster[0]:
+                    subscribe_through_a_new_column(node)
             eventually(lambda: cluster[0].status()["version"] > 1 and not cluster[0].status()["pinned"], 180)
         finally:
             is_over.set()

@@ -269,6 +269,10 @@ impl Following {
             let own_naming = Naming::at(self.names_at);
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
+                    // The first version has no record of which columns are new.
+                    Ok(other) if catalog.version_at(time) < Version::SECOND => {
+                        Ok(Some(other.scan.relation().lineage == own.relation().lineage))
+                    }
                     // A new label changes a query's expressions, and not its meaning.
                     Ok(other) if own.has_other_labels(&other.scan) => {
                         Ok(Some(request.bind(&catalog.named_as(own_naming)).is_ok_and(|Meaning { scan, .. }| {

@@ -1,0 +1,13 @@
+# A new column ended subscribers during an upgrade
+
+**Found by:** a model that tested the operator's tools.
+
+**Showed as:** While the cluster had its first version, `ADD COLUMN` ended the subscribers to `*` at nodes that were already upgraded.
+
+**Cause:** That version keeps no log of names, so the new column could not be left out when the query was bound again. The wider query was taken for one of another relation.
+
+**Fix:** At such a time only the relation is compared.
+
+**Test:** `subscribe_through_a_new_column` in `tests/real_upgrade.py`, which needs the last release.
+
+**Cost:** A subscriber that has gone on like this must start from a snapshot if the table's columns change again after the upgrade.
