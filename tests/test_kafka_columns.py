@@ -1,11 +1,14 @@
 """A Kafka source's columns mean what those of a table from the same session do."""
 
+import contextlib
 import datetime
 import zoneinfo
 
 import psycopg
 import pytest
 from harness import deltrie, eventually
+from harness.kafka import Registry
+from test_kafka_decoding import record
 
 ZONES = ["America/Los_Angeles", "UTC"]
 GENERATED = "is_new BOOL GENERATED ALWAYS AS (at >= '2027-01-01') STORED"
@@ -147,3 +150,25 @@ def test_a_sequence_is_refused_where_a_message_could_need_it(node, broker):
         node.sql(f"CREATE SOURCE s (id BIGSERIAL PRIMARY KEY, n INT) FROM KAFKA ({topic.options}, {options})")
         assert eventually(lambda: node.sql("SELECT * FROM s")) == [(0, 7)]
         node.sql("DROP SOURCE s")
+
+
+@pytest.mark.parametrize("mode", ["connect", "isostring", "isostring with no schema"])
+def test_a_timestamp_that_debezium_writes_as_an_instant_keeps_its_reading(node, broker, mode):
+    """`mode` is Debezium's `time.precision.mode`."""
+    topic = broker.topic()
+    options = f"{topic.options}, envelope = 'debezium', expires_at = 'at + INTERVAL ''100 years'''"
+    with contextlib.closing(Registry()) as registry, node.connect() as session:
+        if mode == "connect":
+            at = {"type": "long", "logicalType": "timestamp-millis"}
+            at["connect.name"] = "org.apache.kafka.connect.data.Timestamp"
+            schema = record("event", op="string", after=record(id="int", at=at))
+            topic.send(registry.encode(schema, {"op": "c", "after": {"id": 1, "at": 1_700_000_000_000}}))
+            options += f", format = 'avro', registry = '{registry.url}'"
+        else:
+            at = {"field": "at", "type": "string", "name": "io.debezium.time.IsoTimestamp"}
+            after = {"field": "after", "type": "struct", "fields": [{"field": "id", "type": "int32"}, at]}
+            event = {"op": "c", "after": {"id": 1, "at": "2023-11-14T22:13:20Z"}}
+            topic.send({"schema": {"type": "struct", "fields": [after]}, "payload": event} if mode == "isostring" else event)
+        session.execute("SET TimeZone = 'America/New_York'")
+        session.execute(f"CREATE SOURCE s (id INT PRIMARY KEY, at TIMESTAMP) FROM KAFKA ({options})")
+        assert eventually(lambda: node.sql("SELECT at::text FROM s")) == [("2023-11-14 22:13:20",)]

@@ -219,7 +219,7 @@ DRAWS = "SELECT nextval('s') FROM generate_series(1, 1000)"
     ids=["draws since its snapshot", "draws under its lock"],
 )
 def test_a_restart_that_goes_back_commits_after(cluster, db, before, after):
-    db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT); SELECT setval('s', 10)")
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT DEFAULT nextval('s')); SELECT setval('s', 10)")
     with cluster[1].connect() as migration:
         migration.execute(before)
         db.execute(DRAWS if "LOCK" in before else f"{DRAWS}; INSERT INTO t VALUES (1)")
@@ -227,3 +227,16 @@ def test_a_restart_that_goes_back_commits_after(cluster, db, before, after):
         db.execute(after)
         migration.execute("SELECT * FROM t; COMMIT")
     assert db.execute("SELECT nextval('s')").fetchone() == (5,)
+
+
+@pytest.mark.parametrize("lock", ["UPDATE other SET n = 1", "UPDATE t SET n = 1 WHERE id = 1"])
+def test_a_lock_that_lets_inserts_in_does_not_let_a_restart_repeat_their_values(cluster, db, lock):
+    db.execute("CREATE TABLE other (n INT); CREATE TABLE t (id SERIAL PRIMARY KEY, n INT)")
+    for _ in range(20):
+        db.execute("INSERT INTO t (n) VALUES (0)")
+    with cluster[1].connect(autocommit=False) as migration:
+        migration.execute(lock)
+        migration.execute("ALTER SEQUENCE t_id_seq RESTART WITH 21")
+        db.execute("INSERT INTO t (n) VALUES (0)")
+        with pytest.raises(errors.SerializationFailure):
+            migration.commit()

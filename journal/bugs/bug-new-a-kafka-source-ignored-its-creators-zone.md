@@ -11,6 +11,7 @@
 That alone would have lost other rows: a `time_column` of type `TIMESTAMP` was filled in UTC, and would have expired nine hours early in Tokyo. Our first fix moved only that column into the table's zone. Defaults already were in it.
 A model that attacked the fix then lost rows whose messages name their instants, as `...Z` and Avro's timestamps do. Now every instant that goes into a `TIMESTAMP` of such a table is moved.
 To reject them would have stopped sources of JDBC's users, whose sessions have a zone unasked. Only a primary key is rejected, in an hour that comes twice, since two rows could get one key. Items of arrays are not moved.
+The same model then showed that this moved an upstream's `TIMESTAMP`, which two of Debezium's modes write as if it were in UTC. Those now keep their reading.
 A node of the first release can't do that, so such a source is refused during an upgrade. That refusal was tried once in a mixed cluster, and has no test.
 
 A default from a sequence is refused where a message could need it. To refuse every `SERIAL` would have broken Debezium's sources, whose columns are copied from the upstream.

@@ -10,9 +10,9 @@
 
 **Failed try:** The first fix guarded only a restart at or past the mark, and not one at the sequence's new `START`. A model that tested the core from outside got values twice after `RESTART WITH 601`, when 600 had been given and the mark was 1,023, and after `START WITH 5000 RESTART`.
 
-A model that attacked the second fix showed two needless refusals. Under `REPEATABLE READ`, the snapshot's older mark passed for a change. And `LOCK TABLE`, `max(id)` and `RESTART` failed 3 times in 25 beside six writers, whenever one of them took a block.
+A model that attacked the second fix showed two needless refusals. Under `REPEATABLE READ`, the snapshot's older mark passed for a change. And `LOCK TABLE`, `max(id)` and `RESTART` failed 3 times in 25 beside six writers, whenever one of them took a block. We then left out the guard under any lock, and it got 500 ids twice beside a lock on another table.
 
-**Still open:** A transaction that holds a lock is guarded only if its restart is at or past the mark. An insert draws before it waits for a lock, so otherwise the usual `LOCK TABLE`, `max(id)` and `RESTART` would not commit beside writers. Those inserts fail with 40001, so only a value that is drawn for something else comes twice. `tests/known_bugs/test_overtaken_restarts.py` shows it.
+**Still open:** A transaction that has locked all the tables that use the sequence is guarded only if its restart is at or past the mark. An insert draws before it waits for a lock, so otherwise the usual `LOCK TABLE`, `max(id)` and `RESTART` would not commit beside writers. Those inserts fail with 40001, so only a value that is drawn for something else comes twice. `tests/known_bugs/test_overtaken_restarts.py` shows it.
 
 **Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/test_sequence_calls.py`.
 

@@ -78,11 +78,14 @@ impl Transaction {
             return Ok(ReadyChange(Rest::Make(change)));
         }
         // The commit must learn of others' draws. Writers that a lock keeps out draw too, but they will fail instead.
-        if self.state.lock.is_some() {
-            tried.allow_draws();
-        } else {
-            let moved = tried.sequences_moved_back();
-            moved.iter().filter_map(|id| latest.object(*id)).try_for_each(|it| self.sequences.void_blocks(it))?;
+        for sequence in tried.sequences_moved_back().into_iter().filter_map(|id| latest.object(id)) {
+            let mut users = LockSet::default();
+            latest.tables_drawing_from(sequence.id).for_each(|table| users.add_table(table.id));
+            if !users.is_empty() && self.state.lock.as_ref().is_some_and(|lock| lock.covers(&users)) {
+                tried.allow_draws(sequence.id);
+            } else {
+                self.sequences.void_blocks(sequence)?;
+            }
         }
         let before = self.preview(&latest)?;
         let versions = tried.new_table().and_then(|new| Some([before.current(new.lineage)?.clone(), new.clone()]));

@@ -86,9 +86,9 @@ impl Tried {
         moved.filter(|it| it.is_behind && !it.sequence.is_provisional()).map(|it| it.sequence).collect()
     }
 
-    /// Lets it commit whatever others draw from [those](Self::sequences_moved_back).
-    pub fn allow_draws(&mut self) {
-        self.step.iter_mut().for_each(|(step, _)| step.footprint.moved.retain(|it| !it.is_behind));
+    /// Lets it commit whatever others draw from `sequence`.
+    pub fn allow_draws(&mut self, sequence: RelationId) {
+        self.step.iter_mut().for_each(|(step, _)| step.footprint.moved.retain(|it| it.sequence != sequence));
     }
 
     pub fn drops(&self, id: RelationId) -> bool {

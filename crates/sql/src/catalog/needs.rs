@@ -195,6 +195,12 @@ impl Catalog {
         writes(user, sequence) || owning_table.is_some_and(|table| writes(user, table)) || self.relations().any(lends)
     }
 
+    /// The tables whose writes may draw from `sequence`.
+    pub fn tables_drawing_from(&self, sequence: RelationId) -> impl Iterator<Item = &Arc<Relation>> {
+        let owner = self.object(sequence).and_then(|object| object.owner).and_then(|lineage| self.current(lineage));
+        self.relations().filter(move |it| it.is_table() && self.draws_from(it, sequence)).chain(owner)
+    }
+
     /// Itself, or through a domain's default.
     fn draws_from(&self, table: &Relation, sequence: RelationId) -> bool {
         let leads_to_it = |id| id == sequence || self.object(id).is_some_and(|it| it.depends_on.contains(&sequence));

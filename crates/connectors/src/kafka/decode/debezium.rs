@@ -111,7 +111,14 @@ impl Schemas {
         let usual = columns.map(|it| usual_spelling(&SqlType::of_field(it), table.type_modifier(it.name()), decimals));
         let plain = table.schema.fields().iter().map(|it| Spelling::plain(&SqlType::of_field(it)));
         let without_placeholder = without_placeholder(table).collect();
-        Self { without_schema: usual.collect(), plain: plain.collect(), without_placeholder, recent: Vec::new() }
+        let (mut without_schema, mut plain) = (Vec::from_iter(usual), Vec::from_iter(plain));
+        // Some of Debezium's modes write an upstream's `TIMESTAMP` as an instant.
+        for column in super::local_columns(table) {
+            for spellings in [&mut without_schema, &mut plain] {
+                spellings[column] = Spelling::Zoneless(spellings[column].clone().into());
+            }
+        }
+        Self { without_schema, plain, without_placeholder, recent: Vec::new() }
     }
 
     /// Fills `row`. `moves_key` says that a deletion is the first half of an update of the primary key.
@@ -278,6 +285,7 @@ impl Schema {
             ("Timestamp", ..) => Spelling::Timestamp(Unit::Millis),
             ("MicroTimestamp" | "ZonedTimestamp", ..) => Spelling::Timestamp(Unit::Micros),
             ("NanoTimestamp", ..) => Spelling::Timestamp(Unit::Nanos),
+            ("IsoTimestamp", ..) if *to == super::TIMESTAMP => Spelling::Zoneless(Spelling::Text.into()),
             ("Time", ..) => Spelling::Time(Unit::Millis),
             ("MicroTime", ..) => Spelling::Time(Unit::Micros),
             ("NanoTime", ..) => Spelling::Time(Unit::Nanos),

@@ -59,6 +59,8 @@ pub enum Spelling {
     /// A number, counted from midnight.
     Time(Unit),
     Duration(Unit),
+    /// A timestamp that has no zone, though it may be written as if it were in UTC.
+    Zoneless(Box<Spelling>),
     /// One that is not understood, so only null can be read.
     Unknown,
 }
@@ -89,6 +91,11 @@ impl Spelling {
         let count = json.parse::<i64>().ok();
         Ok(Some(match (self, json.as_bytes()[0], count) {
             (Self::Unknown, ..) => return Err("a value in an encoding that is not understood".into()),
+            (Self::Zoneless(inner), ..) => {
+                let respelled = inner.respelled(json, text)?;
+                let text = respelled.as_deref().unwrap_or(text);
+                text.strip_suffix('Z').or(text.strip_suffix("+00")).unwrap_or(text).into()
+            }
             (Self::Array(items), b'[', _) => items.array(json)?,
             (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),
             (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
