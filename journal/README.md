@@ -596,6 +596,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A mistaken type kept a table out of a restore](bugs/bug-new-a-mistaken-type-kept-a-table-out-of-a-restore.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
+- [A new column ended subscribers during an upgrade](bugs/bug-new-a-new-column-ended-subscribers-in-an-upgrade.md)
 - [A new column staged a source's whole backlog](bugs/bug-new-a-new-column-staged-a-sources-whole-backlog.md)
 - [A new column's type was altered unseen](bugs/bug-new-a-new-columns-type-was-altered-unseen.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
@@ -683,6 +684,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A short lack of memory emptied a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
 - [A sink resumed by the word of a deposed leader](bugs/bug-new-a-sink-believed-a-deposed-leader.md)
 - [A sink came to need PostgreSQL 13](bugs/bug-new-a-sink-came-to-need-postgresql-13.md)
+- [A sink can't group a key that is a box](bugs/bug-new-a-sink-cannot-group-a-key-that-is-a-box.md)
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
 - [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
 - [A sink cut JSON into a date](bugs/bug-new-a-sink-cut-json-into-a-date.md)

@@ -6,7 +6,7 @@
 
 **Cause:** That version keeps no log of names, so the new column could not be left out when the query was bound again. The wider query was taken for one of another relation.
 
-**Fix:** At such a time only the relation is compared.
+**Fix:** At such a time, only the relation is compared if the query has got more columns. Our first try did so for any query. A model that attacked it showed a subscriber to `to_jsonb(t)` that went on in the old shape, and resumed in the new. That one now ends, unless it also selects `*`.
 
 **Test:** `subscribe_through_a_new_column` in `tests/real_upgrade.py`, which needs the last release.
 

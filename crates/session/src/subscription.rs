@@ -270,7 +270,10 @@ impl Following {
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
                     // The first version has no record of which columns are new.
-                    Ok(other) if catalog.version_at(time) < Version::SECOND => {
+                    Ok(other)
+                        if catalog.version_at(time) < Version::SECOND
+                            && other.scan.schema().fields().len() > own.schema().fields().len() =>
+                    {
                         Ok(Some(other.scan.relation().lineage == own.relation().lineage))
                     }
                     // A new label changes a query's expressions, and not its meaning.
