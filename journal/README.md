@@ -451,6 +451,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A bare FETCH was refused](bugs/bug-new-a-bare-fetch-was-refused.md)
 - [A binary REAL was rounded twice](bugs/bug-new-a-binary-real-was-rounded-twice.md)
 - [A build is trusted beyond its samples](bugs/bug-new-a-build-is-trusted-beyond-its-samples.md)
+- [A busy machine replaced a healthy coordinator](bugs/bug-new-a-busy-machine-replaced-a-healthy-coordinator.md)
 - [A call of a sequence runs under a false condition](bugs/bug-new-a-call-of-a-sequence-runs-under-a-false-condition.md)
 - [A cancelled build left its view](bugs/bug-new-a-cancelled-build-left-its-view.md)
 - [A cancelled build lost a view that its commit had replaced](bugs/bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
@@ -537,6 +538,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A full node refused an ordinary step of a view](bugs/bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
 - [A grant opened a dropped column's history](bugs/bug-new-a-grant-opened-a-dropped-columns-history.md)
 - [A grant was restored on another object with a like name](bugs/bug-new-a-grant-was-restored-on-a-namesake.md)
+- [A growing view was once emptied](bugs/bug-new-a-growing-view-was-once-emptied.md)
 - [A password's hash became the password](bugs/bug-new-a-hash-became-the-password.md)
 - [A huge BYTEA was not measured](bugs/bug-new-a-huge-bytea-was-not-measured.md)
 - [A huge literal made exact numbers lose digits](bugs/bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
