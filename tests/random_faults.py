@@ -128,7 +128,8 @@ class Schedule:
         """Does `action` to their disks at once, perhaps in a checkpoint, and perhaps while all others stop too."""
         if self.random.random() < 0.4:
             self.until_a_checkpoint()
-        self.run.do("kill", *self.random.choice([victims, self.nodes]))
+        # They go first. Otherwise they could commit while another is down, which makes one bad disk too many.
+        self.run.do("kill", *self.random.choice([victims, [*victims, *self.run.others(*victims)]]))
         self.run.do(action, *victims)
         self.start_with_bad_disks(victims)
 
