@@ -36,6 +36,7 @@ Those are within the budget, and `test_disks_that_go_back_to_one_snapshot_wait_f
 The test is `test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. It excuses the loss of just that write, and no crash or other wait. Nodes that keep
 `--expect` have [the same limit for two empty disks](bug-new-empty-seeds-with-expect-found-a-new-cluster.md).
 
-**The audit once met it by accident,** with seed 6402. It killed three nodes in turn, about 165 ms apart, and then rolled back the disks of the last two. Those had evicted the first, and acknowledged
-one more tick, which was lost with its batches and a transaction. That short a time between the machines' stops is thus enough. That run had passed the budget that it meant to keep, and the audit now kills
-the nodes whose disks will go bad first.
+**The audit very probably met it once,** with seed 6402. It killed three nodes in turn, about 165 ms apart, and then rolled back the disks of the last two. A tick that had begun just before the first
+kill was acknowledged after it, and was lost with its batches and a transaction. The first node came back one tick behind. The logs don't show the moment of the commit, so it is not proved that
+this node was already dead then. That order of kills passed the budget that the audit means to keep, so it now kills the nodes whose disks will go bad first. A model that did not write the change
+read the logs, and found the test as strict.
