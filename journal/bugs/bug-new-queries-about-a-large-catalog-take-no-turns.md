@@ -11,3 +11,5 @@
 **Test:** `test_queries_about_a_large_catalog_hold_up_no_write` in `tests/test_long_work.py`. Beside 13 s of such queries, the slowest write took 0.3 s, in a development build on a busy machine.
 
 **Cost:** A reading of the clock for each value. Beyond 128 slow statements on a node, these too are now refused.
+
+**Still open:** That test has two cores and 50 queries. The finder's own case has 800 on 32 cores, and there a write still waited for 5.5 to 7.5 s in four runs, one of them on a quiet machine. We did not find the cause.
