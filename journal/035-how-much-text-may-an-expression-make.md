@@ -27,7 +27,7 @@ We built only the third (`sql/src/kernel/room.rs`, 3f25021); the first two were 
 
 DataFusion copies a constant for each row without asking, so a long one passes through a kernel that asks first.
 
-    target/venv/bin/pytest -s tests/test_limits.py -k too_much_text
+    target/venv/bin/pytest -s tests/memory/test_limits.py -k too_much_text
 
 On 54b7ceb its eleven greedy statements are refused, and the node's peak was 353 to 355 MiB of 384 in six runs, on a shared machine.
 

@@ -21,11 +21,11 @@ and piles. Queries have DataFusion's pool, which also asks the reading.
 A full node can't tell a storm that will cancel from rows that will stay, since nothing cancels until `since` has passed
 it. So it waits and sees. Each vote carries the room that its node has left, and every node fills its next tick to a
 twelfth of the least. With no room, writes wait until what was written has had its chance to cancel, or for 12 s. Only
-then are they refused. The small storm in `tests/test_state.py` gets no refusal.
+then are they refused. The small storm in `tests/disks/test_state.py` gets no refusal.
 
 ## What failed on the way
 
-These were found by the tests in `tests/test_limits.py` and `tests/test_failures.py`, and are fixed in ac3f0bf and 91b7a8b.
+These were found by the tests in `tests/memory/test_limits.py` and `tests/failures/test_failures.py`, and are fixed in ac3f0bf and 91b7a8b.
 
 - **Merging harder took a node to 429 of its 384 MiB.** A merge frees its inputs as it goes, unless a reader has them.
   A `count(*)` met the merge that follows a quiet spell, the table was there twice, and the read then waited for memory

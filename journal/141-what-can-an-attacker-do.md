@@ -31,7 +31,7 @@ evaluate in pieces whose size follows the values' widths. Until then `docs/secur
 
 ## Nonsense behind the handshakes
 
-`tests/test_noise_signed_in.py` gets TLS, SCRAM, lengths and checksums right, and damages what they carry: SQL by the
+`tests/security/test_noise_signed_in.py` gets TLS, SCRAM, lengths and checksums right, and damages what they carry: SQL by the
 word, Arrow by the byte, and peers' requests by the field. Its first minute found the panic above, and one in
 `LIMIT 0`. Arrow's reader also asserts on some headers, which is caught, and refused.
 

@@ -55,7 +55,7 @@ once, it finds no loss and no cold start that sticks in all worlds of:
 
 The last with one election had not ended after eleven minutes, and was stopped. Random walks go on to five elections and
 seven writes. Each of nine clauses, left out, loses an entry. Reads, snapshots and founding are tested on real sockets in
-`crates/consensus/tests/cluster`, and shards' data in `tests/test_faults_disks.py`.
+`crates/consensus/tests/cluster`, and shards' data in `tests/faults/test_faults_disks.py`.
 
 A commit's median in three alternating runs of 1,000, on a machine with three times as much work as cores, was 2.1 to 3.0 ms before and
 2.1 to 2.5 ms after on three machines, and 2.6 to 3.9 and 2.7 to 4.2 ms on seven. A read's was 0.35 to 0.51 and 0.37 to

@@ -23,4 +23,4 @@ which needs two dependencies in a row where one is enough here. Beyond 64 scans 
 **What we guessed wrong.** That net changes show every conflict. `UPDATE t SET n = n` changes nothing, and is just how
 applications make `REPEATABLE READ` transactions conflict. A transaction that does so now has its reads checked too.
 
-`tests/test_isolation.py` has the anomalies. No rate was measured.
+`tests/transactions/test_isolation.py` has the anomalies. No rate was measured.

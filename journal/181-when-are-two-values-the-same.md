@@ -16,7 +16,7 @@ microsecond, and the last 30 years at the low end of a date's or a timestamp's i
 
 **Reading text.** We had wrapped Arrow's parsers, and rewrote text until they took it. Each fault was in a rewrite, or
 in a rule of Arrow's that differs from PostgreSQL's. Two small parsers of our own replace them, and
-`tests/test_types.py` compares 2,200 random spellings with PostgreSQL, refusals included. They read every year that
+`tests/queries/test_types.py` compares 2,200 random spellings with PostgreSQL, refusals included. They read every year that
 can be printed.
 
 **Long numbers.** A literal was rounded to 38 places before anything knew that a float was wanted. Now it is exact, or

@@ -47,7 +47,7 @@ holds, workers need not agree on a moment to be saved, and checkpoints save a vi
 ## The evidence
 
 In the workers' simulation, two seeds in three now cut builds into many passes. A storm there clears a worker six times in the time that
-a build takes. The views are finished and right, and without checkpoints they never are. `tests/test_rebuilds_resume.py` kills each real
+a build takes. The views are finished and right, and without checkpoints they never are. `tests/views/test_rebuilds_resume.py` kills each real
 node, and then all, during one `CREATE MATERIALIZED VIEW`.
 
 ## Measured

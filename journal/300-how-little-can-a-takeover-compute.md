@@ -75,4 +75,4 @@ machine's cores were mostly idle. We suspect its disk, but kept no logs. The lat
 ## Tests
 
 The workers' simulation loses, repeats and delays tails. The whole-node simulation catches a planted bug, `OverlappingTail`.
-`tests/test_takeover.py` counts the updates that a takeover goes through.
+`tests/failures/test_takeover.py` counts the updates that a takeover goes through.

@@ -1,7 +1,7 @@
 # Where does a source keep its place, and who runs it?
 
 **The problem.** A source must apply each upstream change once, through the loss of the node that runs it, and through a node that was only
-paused and comes back believing that it still does. These choices were made by argument, and checked by `tests/test_faults_sources.py`.
+paused and comes back believing that it still does. These choices were made by argument, and checked by `tests/faults/test_faults_sources.py`.
 Only the chosen options were built.
 
 ## The position

@@ -9,8 +9,8 @@ none of them ran these, on debug builds. The machine had three to nine times as 
 | An outside record of clients, seeds 1 and 2 | 379d3c6 | 2.4 million updates, 880 transactions, 2,524 answers, 15,457 subscribers' times | right answers; finding 4; full memory not reached |
 | `tests/random_faults.py --network`, seed 5501 | 379d3c6 | 2.3 million updates | every promise kept |
 | Seed 5502, `--memory-mib 384` | 379d3c6 | 5.9 million updates, 158 s with memory full | every promise kept |
-| `tests/test_faults_changes.py`, which is new | 379d3c6 | two runs | findings 1 and 2 |
-| `tests/test_reads_beside_writes.py`, which is new | 379d3c6, d67d28e | 16 queries, beside kept, staged and negative rows | right answers; finding 3 |
+| `tests/faults/test_faults_changes.py`, which is new | 379d3c6 | two runs | findings 1 and 2 |
+| `tests/queries/test_reads_beside_writes.py`, which is new | 379d3c6, d67d28e | 16 queries, beside kept, staged and negative rows | right answers; finding 3 |
 | Simulation, seeds from 6,000,000 | d67d28e | 1,600 seeds | no failure |
 | The outside record, seed 3 | d67d28e | 1.5 million updates, 543 transactions, 1,515 answers | every promise kept; full memory not reached |
 | `random_faults.py --network`, seed 5503, four nodes | d67d28e | 6.4 million updates | every promise kept |

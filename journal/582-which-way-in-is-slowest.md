@@ -19,7 +19,7 @@ One node had four workers and one copy, and one client sent a million rows, or 1
 ## What was changed
 
 **An `INSERT` was ten times as slow as a `COPY`.** Each cell was parsed into a tree, bound, and converted as an array of one value. Now its first row is planned, which checks the columns and the rights. The rows then go the way of a `COPY`,
-a column at a time (`gateway::postgres::plain_insert`). A piece with any cell that might mean something else, or that fails, is left to a plan, so errors read as before. `tests/test_long_inserts.py` compares the two ways for each type.
+a column at a time (`gateway::postgres::plain_insert`). A piece with any cell that might mean something else, or that fails, is left to a plan, so errors read as before. `tests/writes/test_long_inserts.py` compares the two ways for each type.
 Two thirds of what is left is the statement's tick.
 
 We did not make the binder convert by columns instead. Parsing alone was a third of the time, and would have stayed.

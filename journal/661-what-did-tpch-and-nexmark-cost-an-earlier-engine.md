@@ -68,7 +68,7 @@ equalled DuckDB after the load and after every round. The three processes peaked
 | 4 | 346,547 | 5.6 | 9.1 | all equal |
 | 5 | 345,893 | 7.3 | 9.3 | all equal |
 
-`tests/test_tpch.py` does the same at scale factor 0.01.
+`tests/queries/test_tpch.py` does the same at scale factor 0.01.
 
 ## Nexmark
 

@@ -17,7 +17,7 @@ Debezium's page says that a missing value is "a placeholder", and not what that 
 | An infinite date. An infinite timestamp in microseconds, which is now the largest integer, and not the number that the page gives. | Not known as infinity | Read |
 | A `timestamptz` before year 1 or after 9999, which has a sign | Rejected | Read |
 
-`tests/test_kafka_source.py` has them all, and its new tests failed before these changes.
+`tests/connectors/test_kafka_source.py` has them all, and its new tests failed before these changes.
 
 ## What we can't mend
 

@@ -10,7 +10,7 @@ power.
 as many more as disks may be bad, or all. A node that is told to discard what it knows to be committed exits, and keeps its
 folder. See [150](../150-what-quorum-survives-old-disks.md).
 
-**Test:** `tests/test_faults_disks.py`, `test_disks_that_go_back_to_one_snapshot_wait_for_the_nodes_that_went_on`;
+**Test:** `tests/faults/test_faults_disks.py`, `test_disks_that_go_back_to_one_snapshot_wait_for_the_nodes_that_went_on`;
 `crates/consensus/tests/cluster/disks.rs`, `two_old_disks_wait_for_a_leader_that_was_only_paused`;
 `crates/consensus/tests/model/main.rs`, `no_short_history_of_three_to_seven_machines_loses_an_entry_or_gets_stuck`.
 

@@ -10,7 +10,7 @@ nodes crash twice within an hour is set aside, so that it can be dropped. See [1
 [191](../191-what-does-a-catalog-change-cost.md).
 
 **Test:** `crates/sql/tests/sql/limits.rs`, `long_lists_and_many_conditions_are_answered` and
-`conditions_that_gather_through_plain_views_make_a_shallow_plan`; `tests/test_catalog.py`,
+`conditions_that_gather_through_plain_views_make_a_shallow_plan`; `tests/schemas/test_catalog.py`,
 `test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped`.
 
 **Cost:** A statement whose plan is too large is refused with SQLSTATE 54000.

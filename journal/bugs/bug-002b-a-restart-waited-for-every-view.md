@@ -6,7 +6,7 @@
 
 **Fix:** Each view is rebuilt in a background round of its own, beside the ticks. See [161](../161-what-must-wait-for-a-rebuild.md).
 
-**Test:** `tests/test_rebuilds.py`, `test_a_restart_serves_tables_and_other_views_while_one_view_needs_minutes`;
+**Test:** `tests/views/test_rebuilds.py`, `test_a_restart_serves_tables_and_other_views_while_one_view_needs_minutes`;
 `crates/dataflow/tests/rebuilds.rs`, `a_view_that_is_slow_to_rebuild_holds_up_neither_ticks_nor_other_views`.
 
 **Cost:** A rebuild exchanges more messages.

@@ -8,6 +8,6 @@ stopped all inserts (cases 04a, 04b).
 **Fix:** The catalog is named entries, and a change is only the entries that it writes. See
 [191](../191-what-does-a-catalog-change-cost.md).
 
-**Test:** `tests/test_catalog.py`, `test_a_change_logs_its_own_size_however_large_the_catalog_is`.
+**Test:** `tests/schemas/test_catalog.py`, `test_a_change_logs_its_own_size_however_large_the_catalog_is`.
 
 **Cost:** The consensus log's format has changed.

@@ -7,6 +7,6 @@
 **Fix:** Statements take nothing from that budget, and batches that are held back move to a second one. See
 [171](../171-what-may-a-write-wait-for.md).
 
-**Test:** `tests/test_isolation.py`, `test_a_lock_holds_back_neither_its_own_commit_nor_the_producers_of_other_tables`.
+**Test:** `tests/transactions/test_isolation.py`, `test_a_lock_holds_back_neither_its_own_commit_nor_the_producers_of_other_tables`.
 
 **Cost:** Unanswered batches may take an eighth of the memory, and not a sixteenth.

@@ -8,6 +8,6 @@ old relation's rows in hand (cases 08a, 08b, 40c, 40d).
 **Fix:** Each relation records the tick that created it. An earlier time can be neither read nor resumed from, and its subscribers
 are ended when it is replaced. See [165](../165-how-does-a-reader-know-it-is-the-same-relation.md).
 
-**Test:** `tests/test_resuming.py`, `test_no_time_or_subscription_of_a_replaced_relation_passes_for_the_new_ones`.
+**Test:** `tests/subscriptions/test_resuming.py`, `test_no_time_or_subscription_of_a_replaced_relation_passes_for_the_new_ones`.
 
 **Cost:** A time before a relation's creation fails even if the name was never used before.

@@ -7,6 +7,6 @@
 
 **Fix:** The hash has the table's id. See [173](../173-when-is-a-producer-forgotten.md).
 
-**Test:** `tests/test_producers.py`, `test_a_batch_of_a_dropped_table_is_no_duplicate_in_a_new_one_of_that_name`.
+**Test:** `tests/writes/test_producers.py`, `test_a_batch_of_a_dropped_table_is_no_duplicate_in_a_new_one_of_that_name`.
 
 **Cost:** Such a batch is refused, with the number that is expected. `DROP PRODUCER` starts a producer again from 1.

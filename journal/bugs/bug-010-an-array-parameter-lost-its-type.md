@@ -7,4 +7,4 @@
 
 **Fix:** A parameter keeps its type, in text and in binary.
 
-**Test:** `tests/test_types.py`, `test_a_parameter_keeps_its_type_and_its_digits`.
+**Test:** `tests/queries/test_types.py`, `test_a_parameter_keeps_its_type_and_its_digits`.

@@ -8,6 +8,6 @@
 **Fix:** Every write gives a float its one form, in `kernel::storable`. An interval has no such form, so it can't be in a primary
 key. See [181](../181-when-are-two-values-the-same.md).
 
-**Test:** `tests/test_types.py`, `test_equal_values_are_never_two_keys`.
+**Test:** `tests/queries/test_types.py`, `test_equal_values_are_never_two_keys`.
 
 **Cost:** A primary key with an `INTERVAL` is refused.

@@ -7,6 +7,6 @@ answers (cases 12, 40k, and a query of 17).
 
 **Fix:** The key is widened first. See [181](../181-when-are-two-values-the-same.md).
 
-**Test:** `tests/test_types.py`, `test_a_frame_has_the_rows_that_it_has_in_postgresql_even_at_the_ends_of_a_type`.
+**Test:** `tests/queries/test_types.py`, `test_a_frame_has_the_rows_that_it_has_in_postgresql_even_at_the_ends_of_a_type`.
 
 **Cost:** A `RANGE` that ends before it starts is refused.

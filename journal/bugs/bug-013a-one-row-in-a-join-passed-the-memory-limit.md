@@ -6,5 +6,5 @@
 
 **Fix:** Slices are bounded in bytes too. See [156](../156-how-is-a-step-bounded-when-rows-say-nothing.md).
 
-**Test:** `tests/test_costly_views.py`, `test_a_long_text_that_joins_to_many_rows_stays_within_memory`;
+**Test:** `tests/views/test_costly_views.py`, `test_a_long_text_that_joins_to_many_rows_stays_within_memory`;
 `crates/dataflow/tests/work.rs`, `a_long_text_that_joins_to_many_rows_is_repeated_a_few_megabytes_at_a_time`.

@@ -7,7 +7,7 @@
 **Fix:** What each step of a conversion will allocate is worked out first, and waits for that memory. `COPY`, ingest and
 parameters are charged in the same way. See [172](../172-how-large-is-a-batch.md).
 
-**Test:** `tests/test_expanding_input.py`, `test_flight_batches_from_many_producers_at_once` and
+**Test:** `tests/memory/test_expanding_input.py`, `test_flight_batches_from_many_producers_at_once` and
 `test_a_batch_that_grows_and_fits_is_taken`.
 
 **Cost:** A batch that would not fit is refused, and so are nested encodings.

@@ -7,6 +7,6 @@
 **Fix:** A format's own types are used only for a short list that it is known to keep. Any other goes as text, which is read back
 and compared while dumping. See [167](../167-how-does-a-restore-know-it-restored.md).
 
-**Test:** `tests/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format`.
+**Test:** `tests/loading/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format`.
 
 **Cost:** The dump's format has changed. Older dumps still load.

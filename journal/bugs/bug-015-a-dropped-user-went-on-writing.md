@@ -7,4 +7,4 @@
 
 **Fix:** Rights are checked as a write is sealed into a tick. See [171](../171-what-may-a-write-wait-for.md).
 
-**Test:** `tests/test_revoking.py`, `test_a_copy_under_way_is_not_committed` and `test_an_open_transaction_is_not_committed`.
+**Test:** `tests/security/test_revoking.py`, `test_a_copy_under_way_is_not_committed` and `test_an_open_transaction_is_not_committed`.

@@ -7,4 +7,4 @@ of 40m).
 
 **Fix:** No expression fails on a row that the transaction has removed.
 
-**Test:** `tests/test_isolation.py`, `test_no_expression_fails_on_a_row_that_the_transaction_has_removed`.
+**Test:** `tests/transactions/test_isolation.py`, `test_no_expression_fails_on_a_row_that_the_transaction_has_removed`.

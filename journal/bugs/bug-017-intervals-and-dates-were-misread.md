@@ -7,4 +7,4 @@
 
 **Fix:** Two small parsers of our own replace them. See [181](../181-when-are-two-values-the-same.md).
 
-**Test:** `tests/test_types.py`, `test_intervals_times_and_long_numbers_are_read_or_refused_as_postgresql_does`.
+**Test:** `tests/queries/test_types.py`, `test_intervals_times_and_long_numbers_are_read_or_refused_as_postgresql_does`.

@@ -8,7 +8,7 @@ stop.
 **Fix:** A chunk records the bytes that its retractions take, insertions are expected to cancel old retractions, and old batches
 also merge on a slow timer. See [190](../190-how-does-compaction-catch-up-under-a-stream.md).
 
-**Test:** `tests/test_state.py`, `test_garbage_goes_although_a_trickle_of_writes_never_stops`;
+**Test:** `tests/disks/test_state.py`, `test_garbage_goes_although_a_trickle_of_writes_never_stops`;
 `crates/trace/tests/model/garbage.rs`, `retractions_that_came_early_go_with_their_insertions`.
 
 **Cost:** A chunk's header has changed. The timer takes about a thousandth of a core for each spine that is written to.

@@ -8,4 +8,4 @@
 **Fix:** A read asks the index first, and the relation itself if the index is gone or its history is too short. See
 [165](../165-how-does-a-reader-know-it-is-the-same-relation.md).
 
-**Test:** `tests/test_resuming.py`, `test_readers_and_subscribers_notice_no_index_coming_or_going`.
+**Test:** `tests/subscriptions/test_resuming.py`, `test_readers_and_subscribers_notice_no_index_coming_or_going`.

@@ -6,4 +6,4 @@
 
 **Fix:** What lies under a NULL is no part of the hash.
 
-**Test:** `tests/test_producers.py`, `test_what_lies_under_a_null_is_no_part_of_a_batch`.
+**Test:** `tests/writes/test_producers.py`, `test_what_lies_under_a_null_is_no_part_of_a_batch`.

@@ -6,4 +6,4 @@
 
 **Fix:** An index comes back under the name that it had. See [167](../167-how-does-a-restore-know-it-restored.md).
 
-**Test:** `tests/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format`.
+**Test:** `tests/loading/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format`.

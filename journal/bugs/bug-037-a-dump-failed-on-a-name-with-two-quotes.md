@@ -7,5 +7,5 @@
 **Fix:** Names are quoted so that they parse back, in `TRUNCATE` and `COPY` too. See
 [167](../167-how-does-a-restore-know-it-restored.md).
 
-**Test:** `tests/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format` and
+**Test:** `tests/loading/test_restoring.py`, `test_random_schemas_names_and_values_come_back_from_every_format` and
 `test_truncate_and_copy_tell_one_quote_in_a_name_from_two`.

@@ -6,6 +6,6 @@
 
 **Fix:** Rows are dumped with their counts, through `signed_rows()`. See [167](../167-how-does-a-restore-know-it-restored.md).
 
-**Test:** `tests/test_restoring.py`, `test_the_largest_row_and_the_most_extreme_counts_come_back`.
+**Test:** `tests/loading/test_restoring.py`, `test_the_largest_row_and_the_most_extreme_counts_come_back`.
 
 **Cost:** The dump's format has changed. Older dumps still load.

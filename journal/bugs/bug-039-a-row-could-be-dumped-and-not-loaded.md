@@ -6,6 +6,6 @@
 
 **Fix:** The limit holds when a row is written. See [167](../167-how-does-a-restore-know-it-restored.md).
 
-**Test:** `tests/test_restoring.py`, `test_the_largest_row_and_the_most_extreme_counts_come_back`.
+**Test:** `tests/loading/test_restoring.py`, `test_the_largest_row_and_the_most_extreme_counts_come_back`.
 
 **Cost:** A row of over 64 MiB is refused.

@@ -8,6 +8,6 @@ rules.
 **Fix:** Our own binder goes first. What is left to DataFusion gets our arithmetic, casts and functions. See
 [180](../180-what-does-a-query-of-the-catalog-mean.md).
 
-**Test:** `tests/test_types.py`, `test_a_query_means_the_same_beside_the_catalog_or_the_version`.
+**Test:** `tests/queries/test_types.py`, `test_a_query_means_the_same_beside_the_catalog_or_the_version`.
 
 **Cost:** Beside arrays or `::regclass`, decimal literals, intervals, `sum` and `avg` are refused.

@@ -6,5 +6,5 @@
 
 **Fix:** The new keys are checked first. One that is taken is SQLSTATE 23505, and nothing changes.
 
-**Test:** `tests/test_isolation.py`, `test_an_update_never_moves_a_row_onto_another` and
+**Test:** `tests/transactions/test_isolation.py`, `test_an_update_never_moves_a_row_onto_another` and
 `test_on_conflict_moves_a_row_only_to_a_free_key`.

@@ -7,5 +7,5 @@
 
 **Fix:** Statements run within a budget, whose memory the allocator counts (c57a5c8).
 
-**Test:** `tests/test_hostile.py`, `test_long_lists_and_repeated_values_are_answered_or_refused_within_the_nodes_memory` and
+**Test:** `tests/security/test_hostile.py`, `test_long_lists_and_repeated_values_are_answered_or_refused_within_the_nodes_memory` and
 `test_queries_that_are_built_to_grow_are_refused`.

@@ -8,4 +8,4 @@ needed.
 
 **Fix:** In c57a5c8, where a statement's write takes no room in that queue.
 
-**Test:** `tests/test_commits.py`, `test_a_large_delete_commits_past_the_insert_that_its_lock_holds_back`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_large_delete_commits_past_the_insert_that_its_lock_holds_back`.

@@ -9,6 +9,6 @@ were also read at different moments, so they could be of different generations.
 **Fix:** A node answers with its incarnation. If that is not the one in the generation, the member is down and its
 shards are short of copies. The whole status comes from one outlook.
 
-**Test:** `tests/test_membership.py`, `test_a_process_that_has_yet_to_join_is_not_up_and_its_copies_do_not_count`
+**Test:** `tests/operations/test_membership.py`, `test_a_process_that_has_yet_to_join_is_not_up_and_its_copies_do_not_count`
 
 **Cost:** The answer to `node.status` has one more field.

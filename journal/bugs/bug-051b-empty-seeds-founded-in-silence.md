@@ -9,7 +9,7 @@ that node called, it exited with the advice to empty its folder, and they said n
 and `deploy/` give it only for the first start. If seeds do found one, they name each node of another cluster that
 calls, in the log, the status and the findings. That node says to keep its folder.
 
-**Test:** `tests/test_membership.py`, `test_empty_seeds_without_expect_found_nothing` and
+**Test:** `tests/operations/test_membership.py`, `test_empty_seeds_without_expect_found_nothing` and
 `test_a_cluster_that_empty_seeds_founded_names_the_node_with_the_old_data`
 
 **Cost:** Greetings have two more fields, and `/status` has `foreign_nodes`. A node without `--expect` paces its

@@ -6,7 +6,7 @@
 
 **Fix:** In a namespace with its own host name, the default is taken from the kernel's boot id.
 
-**Test:** `tests/test_membership.py`, `test_containers_on_one_host_are_one_machine`
+**Test:** `tests/operations/test_membership.py`, `test_containers_on_one_host_are_one_machine`
 
 **Cost:** That name changes when the host reboots. A node outside any container is still not matched with one inside,
 and containers with kernels of their own are not seen through. Give `--machine` there.

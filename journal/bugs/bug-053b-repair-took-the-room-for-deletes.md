@@ -6,6 +6,6 @@
 
 **Fix:** a new copy leaves half the reserve ([now three quarters](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md)), and goes on once there is room.
 
-**Test:** `tests/test_limits.py`, `test_repair_leaves_room_for_deletes_and_ends_once_there_is_more`.
+**Test:** `tests/memory/test_limits.py`, `test_repair_leaves_room_for_deletes_and_ends_once_there_is_more`.
 
 **Cost:** a repair or a move that would only just have fitted now waits for rows to be deleted or nodes to be added.

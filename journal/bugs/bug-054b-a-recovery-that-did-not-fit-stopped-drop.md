@@ -9,7 +9,7 @@
 was the latest. `deltrie status` names the ways out.
 
 **Test:** `crates/control/src/simulation/capacity.rs`, `a_removal_takes_effect_while_shards_do_not_fit_and_no_other_change_does`;
-`tests/test_limits.py`, `test_drop_is_a_way_out_of_a_recovery_that_does_not_fit`.
+`tests/memory/test_limits.py`, `test_drop_is_a_way_out_of_a_recovery_that_does_not_fit`.
 
 **Cost:** the log has a new command, and one message a new field. Two equal `DROP`s that run at once across a change of generation
 may both succeed.

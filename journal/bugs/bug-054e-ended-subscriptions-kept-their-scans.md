@@ -6,4 +6,4 @@
 
 **Fix:** c57a5c8 had mended it. They may take a sixteenth of the node's memory.
 
-**Test:** `tests/test_readers.py`, `test_subscriptions_with_long_filters_leave_no_lasting_memory_behind`
+**Test:** `tests/subscriptions/test_readers.py`, `test_subscriptions_with_long_filters_leave_no_lasting_memory_behind`

@@ -6,4 +6,4 @@
 
 **Fix:** It has a checksum of each, which a restore checks first (c57a5c8).
 
-**Test:** `tests/test_restoring.py`, `test_a_restore_fills_a_table_that_was_emptied_and_fails_on_one_that_was_changed`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_restore_fills_a_table_that_was_emptied_and_fails_on_one_that_was_changed`.

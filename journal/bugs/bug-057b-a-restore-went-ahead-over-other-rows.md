@@ -6,4 +6,4 @@
 
 **Fix:** Every table is checked first, for rows of either sign (c57a5c8).
 
-**Test:** `tests/test_restoring.py`, `test_a_restore_is_refused_over_other_rows_of_either_sign`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_restore_is_refused_over_other_rows_of_either_sign`.

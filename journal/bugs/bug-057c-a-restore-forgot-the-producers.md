@@ -10,8 +10,8 @@ sets both before it sends the rows. A batch with such a number or an earlier one
 held is not known. So is the restore, if the cluster knows a producer at a lower number. A dump of the first format has no
 numbers. It is restored with a remark, and [operations](../../docs/operations.md#from-the-first-format) says how to add them.
 
-**Test:** `tests/test_restoring.py`, `test_a_restore_brings_back_each_producers_last_number` and the two after it, and
-`tests/test_security.py`, `test_only_an_administrator_restores_the_number_of_another_users_producer`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_restore_brings_back_each_producers_last_number` and the two after it, and
+`tests/security/test_security.py`, `test_only_an_administrator_restores_the_number_of_another_users_producer`.
 
 **Cost:** One more question between nodes, and two Flight actions. Whoever may dump sees all producers' names. A producer that
 is to start at number 1 after a restore must be dropped first. A load that was half done at the dump can't be finished by

@@ -9,7 +9,7 @@ wrote twice.
 [waits for the commit](bug-new-rollback-does-not-undo-a-create.md), and a view of a table that the message has written is read as its
 query (`Transaction::plan_at`). `SUBSCRIBE` after changes is refused, and so is a `DROP PRODUCER` that is not alone.
 
-**Test:** `tests/test_creates.py`, `test_statements_that_are_sent_together_are_never_committed_in_parts` and the one after it.
+**Test:** `tests/schemas/test_creates.py`, `test_statements_that_are_sent_together_are_never_committed_in_parts` and the one after it.
 
 **Cost:** Such a read takes the time and the memory of the view's query, and fails with nothing applied if it can't have them.
 `signed_rows` of such a view is refused.

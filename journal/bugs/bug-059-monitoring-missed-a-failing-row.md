@@ -8,6 +8,6 @@ view failed.
 **Fix:** The status of the worker that keeps error rows gives one as the `failure` of its view and of all that are made
 from it.
 
-**Test:** `tests/test_readers.py`, `test_monitoring_names_a_view_for_as_long_as_a_row_makes_it_fail`
+**Test:** `tests/subscriptions/test_readers.py`, `test_monitoring_names_a_view_for_as_long_as_a_row_makes_it_fail`
 
 **Cost:** A status waits up to 250 ms for the search, and goes without its result after that.

@@ -10,6 +10,6 @@ elected itself, and the cluster never served again (60b).
 learned from that refusal, and dialled again under its own. One seed never stands in for another.
 
 **Test:** `crates/exchange/tests/requests.rs`, `a_link_that_ends_at_a_node_of_another_name_carries_nothing`.
-`tests/test_membership.py`, `test_a_seed_may_be_given_by_another_name_than_its_own` guards what must still work.
+`tests/operations/test_membership.py`, `test_a_seed_may_be_given_by_another_name_than_its_own` guards what must still work.
 
 **Cost:** A new cluster whose `--seeds` name one node in two ways waits for the second name.

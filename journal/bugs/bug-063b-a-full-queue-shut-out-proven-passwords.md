@@ -7,5 +7,5 @@ places.
 
 **Fix:** A proven password needs no place, and a connection can take only a few (bug 62a).
 
-**Test:** `crates/gateway/src/access.rs`, `a_password_that_has_been_right_passes_a_full_queue`, and `tests/test_ways_in.py`,
+**Test:** `crates/gateway/src/access.rs`, `a_password_that_has_been_right_passes_a_full_queue`, and `tests/security/test_ways_in.py`,
 `test_a_stranger_cannot_start_a_crowd_of_calls_but_a_user_can`.

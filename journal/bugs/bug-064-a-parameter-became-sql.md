@@ -7,4 +7,4 @@ has, such as `::regtype`.
 
 **Fix:** Only fixed templates are parsed, and parts of the query are put into them as trees.
 
-**Test:** `tests/test_catalog_queries.py`, `test_a_parameter_never_becomes_sql`.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_a_parameter_never_becomes_sql`.

@@ -8,6 +8,6 @@
 user's messages queue for a lane one at a time. So however many a writer announces, another user's large batch waits only for
 those that have their turn and for one more, which is 20 s at most, as long as a lock lasts. A long Postgres message waits up to 40 s.
 
-**Test:** `tests/test_ways_in.py`, `test_large_messages_that_are_only_announced_hold_up_no_write`, and
+**Test:** `tests/security/test_ways_in.py`, `test_large_messages_that_are_only_announced_hold_up_no_write`, and
 `many_silent_messages_hold_up_a_whole_one_no_longer_than_one_does` in `crates/gateway/src/flight/inbox.rs`. For Postgres,
-`test_another_user_s_long_statement_waits_behind_only_one_of_many_that_are_announced` in `tests/test_ways_in.py`.
+`test_another_user_s_long_statement_waits_behind_only_one_of_many_that_are_announced` in `tests/security/test_ways_in.py`.

@@ -6,4 +6,4 @@
 
 **Fix:** In c57a5c8. A write's permission is checked as it goes into a tick.
 
-**Test:** `tests/test_revoking.py`, `test_an_open_transaction_is_not_committed`.
+**Test:** `tests/security/test_revoking.py`, `test_an_open_transaction_is_not_committed`.

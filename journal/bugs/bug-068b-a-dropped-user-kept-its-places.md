@@ -6,4 +6,4 @@
 
 **Fix:** A full port closes the connections of users who were dropped, or have a new password.
 
-**Test:** `tests/test_ways_in.py`, `test_a_full_port_closes_the_connections_of_a_dropped_user_and_no_others`.
+**Test:** `tests/security/test_ways_in.py`, `test_a_full_port_closes_the_connections_of_a_dropped_user_and_no_others`.

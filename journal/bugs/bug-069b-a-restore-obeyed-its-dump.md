@@ -7,4 +7,4 @@
 **Fix:** Before anything is done, each definition must be one `CREATE` of its own name, and each file, with links followed,
 must be within the folder.
 
-**Test:** `tests/test_restoring.py`, `test_a_dump_can_neither_run_other_statements_nor_read_other_files`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_dump_can_neither_run_other_statements_nor_read_other_files`.

@@ -7,4 +7,4 @@
 **Fix:** A guard writes the line when it is dropped. If the change was proposed and its outcome is unknown, the line
 says "may have changed the catalog".
 
-**Test:** `tests/test_drops.py`, `test_a_drop_is_logged_though_its_client_leaves_before_the_commit`.
+**Test:** `tests/schemas/test_drops.py`, `test_a_drop_is_logged_though_its_client_leaves_before_the_commit`.

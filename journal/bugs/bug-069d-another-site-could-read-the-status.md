@@ -6,6 +6,6 @@
 
 **Fix:** They are inside it.
 
-**Test:** `tests/test_security.py`, `test_another_site_cannot_watch_a_node_on_loopback`.
+**Test:** `tests/security/test_security.py`, `test_another_site_cannot_watch_a_node_on_loopback`.
 
 **Cost:** A monitor of such a node must use an IP address, `localhost` or the node's `--host`.

@@ -6,4 +6,4 @@
 
 **Fix:** Until it has seen a commit, the node answers 503 to all but the administrator.
 
-**Test:** `tests/test_ways_in.py`, `test_a_node_that_knows_no_users_yet_calls_no_password_wrong`.
+**Test:** `tests/security/test_ways_in.py`, `test_a_node_that_knows_no_users_yet_calls_no_password_wrong`.

@@ -7,7 +7,7 @@
 **Fix:** Since c57a5c8 every machine votes, up to seven. More than seven copies are now refused.
 
 **Test:** `crates/consensus/tests/cluster/formation.rs`,
-`empty_seeds_are_refilled_by_the_only_voter_that_still_has_the_log`; `tests/test_membership.py`,
+`empty_seeds_are_refilled_by_the_only_voter_that_still_has_the_log`; `tests/operations/test_membership.py`,
 `test_more_copies_than_there_can_be_voters_are_refused`
 
 **Cost:** `--copies 8` and above are refused.

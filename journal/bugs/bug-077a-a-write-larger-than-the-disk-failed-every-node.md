@@ -11,7 +11,7 @@ for each copy, since every node may be sent one at the same moment.
 A first fix looked only at the disk of the node that took the write, and only on its arrival. A smaller disk elsewhere still failed, and
 two writes at once took the room that is kept for deletes.
 
-**Test:** `tests/test_limits.py`, `test_a_write_that_is_larger_than_the_disk_is_refused_and_fails_no_node` and
+**Test:** `tests/memory/test_limits.py`, `test_a_write_that_is_larger_than_the_disk_is_refused_and_fails_no_node` and
 `test_large_writes_that_fit_only_their_own_nodes_disk_are_refused`.
 
 **Cost:** on a nearly full disk, a large write is refused that might have fitted once packed and spread over the nodes. Votes and

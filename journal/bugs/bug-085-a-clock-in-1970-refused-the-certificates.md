@@ -6,4 +6,4 @@
 
 **Fix:** They are valid from 1970. Run `deltrie credentials` again to renew an older one.
 
-**Test:** `tests/test_membership.py`, `test_a_certificate_is_valid_for_a_clock_that_has_started_again_from_1970`
+**Test:** `tests/operations/test_membership.py`, `test_a_certificate_is_valid_for_a_clock_that_has_started_again_from_1970`

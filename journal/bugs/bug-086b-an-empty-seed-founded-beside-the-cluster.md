@@ -9,4 +9,4 @@ in four it founded an empty cluster.
 found nothing. That is still a race, which voters that stand still would lose. A node without `--expect` has no race,
 since it [never founds](bug-051b-empty-seeds-founded-in-silence.md).
 
-**Test:** `tests/test_membership.py`, `test_empty_seeds_without_expect_found_nothing`
+**Test:** `tests/operations/test_membership.py`, `test_empty_seeds_without_expect_found_nothing`

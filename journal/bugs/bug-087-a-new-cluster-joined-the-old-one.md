@@ -9,7 +9,7 @@ old cluster's table.
 seat for it. It founds nothing either while it is called, since it may be a member with mistaken flags. It says how to
 do each.
 
-**Test:** `tests/test_membership.py`, `test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_one`
+**Test:** `tests/operations/test_membership.py`, `test_a_new_cluster_on_the_address_of_a_drained_seed_does_not_join_the_old_one`
 
 **Cost:** Greetings carry up to five seeds. The address can't found a cluster until it is out of the old one's
 `--seeds`.

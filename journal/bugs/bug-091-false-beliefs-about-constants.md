@@ -11,7 +11,7 @@ a window's input ourselves. Queries about the catalog that DataFusion plans by i
 rows, get the same stages, and lose the rule that answers from statistics.
 
 **Test:** `crates/sql/tests/sql/values.rs`, `tables_of_several_batches_equal_postgresql`, and
-`tests/test_catalog_queries.py`, `test_groups_above_an_outer_join_are_whole`.
+`tests/clients/test_catalog_queries.py`, `test_groups_above_an_outer_join_are_whole`.
 
 **Cost:** No join changes sides, no projection is folded into a join, and `LIMIT` stops a join or a `DISTINCT` only
 between batches.

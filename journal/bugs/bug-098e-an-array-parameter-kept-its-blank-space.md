@@ -7,4 +7,4 @@ item with an open quote was dropped.
 
 **Fix:** All blank space around an item is skipped unless it is quoted or escaped. An open quote is an error.
 
-**Test:** `tests/test_postgres.py`, `test_an_array_in_text_is_read_as_postgresql_reads_it`.
+**Test:** `tests/clients/test_postgres.py`, `test_an_array_in_text_is_read_as_postgresql_reads_it`.

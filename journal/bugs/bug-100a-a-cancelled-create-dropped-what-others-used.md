@@ -8,4 +8,4 @@ VIEW` left no view (100b). Over Flight SQL, a view that outgrew memory was refus
 **Fix:** Both ports share `Gateway::settle_build`. A table or a plain view has succeeded once it is committed. Only the
 build of a materialized view or an index is undone.
 
-**Test:** `tests/test_drops.py`, `test_a_create_table_that_times_out_was_never_seen` and the two after it.
+**Test:** `tests/schemas/test_drops.py`, `test_a_create_table_that_times_out_was_never_seen` and the two after it.

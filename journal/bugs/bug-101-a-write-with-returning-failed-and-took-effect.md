@@ -6,5 +6,5 @@
 
 **Fix:** In c57a5c8. The answer's types are checked before the commit, and nothing interrupts the statement after it.
 
-**Test:** `tests/test_commits.py`, `test_a_write_that_is_cancelled_while_its_answer_is_sent_gives_all_of_it` and
+**Test:** `tests/transactions/test_commits.py`, `test_a_write_that_is_cancelled_while_its_answer_is_sent_gives_all_of_it` and
 `test_a_prepared_write_whose_answer_has_other_types_now_takes_no_effect`.

@@ -6,6 +6,6 @@
 
 **Fix:** Each escaped pair is replaced by its character before the decoder sees it.
 
-**Test:** `tests/test_load_and_dump.py`, `test_every_character_that_json_escapes_is_loaded_as_itself`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_every_character_that_json_escapes_is_loaded_as_itself`.
 
 **Cost:** A line may have 512 MiB.

@@ -6,6 +6,6 @@
 
 **Fix:** Producers whose names start with `deltrie load: ` are the same for all users.
 
-**Test:** `tests/test_security.py`, `test_a_load_that_another_user_runs_again_doubles_nothing`.
+**Test:** `tests/security/test_security.py`, `test_a_load_that_another_user_runs_again_doubles_nothing`.
 
 **Cost:** Any writer can end or drop a load's producers. It could already delete the rows.

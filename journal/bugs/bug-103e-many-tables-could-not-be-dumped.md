@@ -6,4 +6,4 @@
 
 **Fix:** One transaction holds the time throughout, and 16 tables are read at once.
 
-**Test:** `tests/test_load_and_dump.py`, `test_many_tables_are_dumped_with_few_open_files`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_many_tables_are_dumped_with_few_open_files`.

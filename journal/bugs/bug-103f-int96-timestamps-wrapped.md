@@ -6,4 +6,4 @@
 
 **Fix:** It is read in microseconds, and refused inside a list or a struct.
 
-**Test:** `tests/test_load_and_dump.py`, `test_int96_timestamps_are_loaded_whatever_their_year`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_int96_timestamps_are_loaded_whatever_their_year`.

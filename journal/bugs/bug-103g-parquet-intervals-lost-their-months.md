@@ -6,6 +6,6 @@
 
 **Fix:** The type is refused.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_parquet_interval_is_refused_and_not_stripped_of_its_months`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_parquet_interval_is_refused_and_not_stripped_of_its_months`.
 
 **Cost:** Intervals must be written as text, as a dump writes them.

@@ -6,4 +6,4 @@
 
 **Fix:** A CSV file whose first line is blank is refused.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_load_that_cannot_start_says_what_to_change`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_load_that_cannot_start_says_what_to_change`.

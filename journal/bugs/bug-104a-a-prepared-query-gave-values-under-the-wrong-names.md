@@ -7,4 +7,4 @@ old names.
 
 **Fix:** Names are compared too, and a change gives 0A000, as in PostgreSQL.
 
-**Test:** `tests/test_commits.py`, `test_a_prepared_query_is_refused_once_its_columns_have_other_names`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_prepared_query_is_refused_once_its_columns_have_other_names`.

@@ -6,6 +6,6 @@
 
 **Fix:** Such a value is refused unless it comes as text. `json` is taken, since its binary form is its text.
 
-**Test:** `tests/test_postgres.py`, `test_a_binary_parameter_of_an_unknown_type_is_refused_and_its_text_is_stored`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_binary_parameter_of_an_unknown_type_is_refused_and_its_text_is_stored`.
 
 **Cost:** A driver that sends a `uuid` in binary gets an error that says to send text.

@@ -7,6 +7,6 @@ node.
 
 **Fix:** A query that names any relation reads at a confirmed time.
 
-**Test:** `tests/test_commits.py`, `test_a_node_that_is_behind_does_not_answer_from_a_view_that_was_replaced`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_node_that_is_behind_does_not_answer_from_a_view_that_was_replaced`.
 
 **Cost:** Such a query takes a round trip, and needs a quorum.

@@ -6,4 +6,4 @@
 
 **Fix:** In c57a5c8. After a second it joins that queue.
 
-**Test:** `tests/test_commits.py`, `test_a_write_to_two_tables_gets_its_turn_though_one_of_them_is_always_locked`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_write_to_two_tables_gets_its_turn_though_one_of_them_is_always_locked`.

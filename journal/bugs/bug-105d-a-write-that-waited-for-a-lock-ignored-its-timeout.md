@@ -8,4 +8,4 @@
 and ends a commit's own wait for a lock. Permission is asked for as a write goes into a tick, so one that is in a tick
 runs to its end.
 
-**Test:** `tests/test_commits.py`, `test_a_write_that_waits_for_a_lock_is_withdrawn_at_its_timeout`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_write_that_waits_for_a_lock_is_withdrawn_at_its_timeout`.

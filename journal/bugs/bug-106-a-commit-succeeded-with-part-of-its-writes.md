@@ -8,4 +8,4 @@ dropped it.
 
 **Fix:** It leaves out only the writes to tables that it drops itself. Any other missing table fails the commit.
 
-**Test:** `tests/test_drops.py`, `test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes`.
+**Test:** `tests/schemas/test_drops.py`, `test_a_commit_fails_whole_if_another_has_dropped_a_table_that_it_writes`.

@@ -9,8 +9,8 @@ and `SET LOCAL` outlasted its transaction (58e).
 **Fix:** c57a5c8 had mended those. What remained was that a misspelt level among the options was passed over. It now
 refuses the connection.
 
-**Test:** `tests/test_commits.py`, `test_a_misspelt_level_among_the_options_refuses_the_connection`,
+**Test:** `tests/transactions/test_commits.py`, `test_a_misspelt_level_among_the_options_refuses_the_connection`,
 `test_a_reset_goes_back_to_what_was_asked_for_on_connecting` and
-`test_read_only_holds_for_the_statements_that_are_sent_with_it`; `tests/test_isolation.py`,
-`test_a_level_is_set_on_connecting_and_never_misspelt_or_changed_after_a_read`; `tests/test_postgres.py`,
+`test_read_only_holds_for_the_statements_that_are_sent_with_it`; `tests/transactions/test_isolation.py`,
+`test_a_level_is_set_on_connecting_and_never_misspelt_or_changed_after_a_read`; `tests/clients/test_postgres.py`,
 `test_set_local_lasts_until_its_transaction_ends`.

@@ -6,4 +6,4 @@
 
 **Fix:** Any but `public` and `deltrie` is refused.
 
-**Test:** `tests/test_ingest.py`, `test_rows_for_another_schema_or_catalog_are_refused`.
+**Test:** `tests/clients/test_ingest.py`, `test_rows_for_another_schema_or_catalog_are_refused`.

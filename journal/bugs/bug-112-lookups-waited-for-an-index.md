@@ -8,6 +8,6 @@ up every `INSERT`.
 **Fix:** A read that has no row after 50 ms asks a worker of its own node. It reads the relation itself if the index is
 not built, has trailed for 3 s, or has failed for lack of memory.
 
-**Test:** `tests/test_readers.py`, `test_a_lookup_does_not_wait_for_an_index_that_is_not_built`
+**Test:** `tests/subscriptions/test_readers.py`, `test_a_lookup_does_not_wait_for_an_index_that_is_not_built`
 
 **Cost:** Such a lookup scans its relation, as it would without the index.

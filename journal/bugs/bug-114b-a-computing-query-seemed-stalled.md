@@ -9,6 +9,6 @@ minutes stays. Owners likewise keep a scan that is unread for as long as its tim
 writes have no room.
 
 **Test:** `crates/node/src/read/holds.rs`, `a_hold_lasts_while_its_reader_computes_but_not_for_ever`, and
-`tests/test_readers.py`, `test_a_scan_that_rests_while_its_transaction_works_goes_on`
+`tests/subscriptions/test_readers.py`, `test_a_scan_that_rests_while_its_transaction_works_goes_on`
 
 **Cost:** An abandoned scan keeps its chunks for up to ten minutes if another reader holds its time or an earlier one.

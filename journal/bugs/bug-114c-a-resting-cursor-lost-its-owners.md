@@ -7,4 +7,4 @@ ready, and one was picked at random.
 
 **Fix:** The word comes first.
 
-**Test:** `tests/test_readers.py`, `test_cursors_that_rest_for_longer_than_an_owner_may_be_silent_go_on`
+**Test:** `tests/subscriptions/test_readers.py`, `test_cursors_that_rest_for_longer_than_an_owner_may_be_silent_go_on`

@@ -6,5 +6,5 @@
 
 **Fix:** c57a5c8 had mended it. Few scans start at once (`node::read::starts`), and what is on its way is charged.
 
-**Test:** `tests/test_statement_memory.py`,
+**Test:** `tests/memory/test_statement_memory.py`,
 `test_a_crowd_of_scans_whose_clients_do_not_read_fills_neither_their_node_nor_the_owners`

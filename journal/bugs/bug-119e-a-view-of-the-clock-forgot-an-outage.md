@@ -10,7 +10,7 @@ the last tick of each earlier generation, and takes all the time between two of 
 without snapshots keeps their history by the same rule (`node::copies::load`); at first it did not, and refused those times.
 
 **Test:** `crates/dataflow/tests/limits.rs`,
-`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed` and the next two; `tests/test_resuming.py`,
+`a_view_of_the_clock_retains_the_last_tick_before_an_outage_until_the_outage_has_passed` and the next two; `tests/subscriptions/test_resuming.py`,
 `test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart`.
 
 **Cost:** Such a view and its inputs keep 2 s more history than `retain`. For one `retain` after a node starts, it keeps up to twice as much.

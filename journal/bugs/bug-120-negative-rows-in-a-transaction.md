@@ -6,5 +6,5 @@
 
 **Fix:** Since c57a5c8, it is applied to the sum of both.
 
-**Test:** `tests/test_commits.py`,
+**Test:** `tests/transactions/test_commits.py`,
 `test_a_condition_on_counts_sees_the_transactions_own_writes_added_in`.

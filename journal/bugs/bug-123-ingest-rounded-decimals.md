@@ -6,7 +6,7 @@
 
 **Fix:** The column has the type of the values under any encoding, and the scale of any decimal.
 
-**Test:** `tests/test_ingest.py`, `test_a_new_column_keeps_every_place_of_its_decimals` and
+**Test:** `tests/clients/test_ingest.py`, `test_a_new_column_keeps_every_place_of_its_decimals` and
 `test_runs_of_integers_make_a_column_of_integers`.
 
 **Cost:** A value that needs more than 38 digits at that scale is refused.

@@ -8,7 +8,7 @@
 (`gateway::introspection::names`). Such a value is followed through subqueries, and is compared by its number. The
 catalog's own tables have numbers too, and a cast of an unknown name is an error.
 
-**Test:** `tests/test_catalog_queries.py`, `test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number`.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number`.
 
 **Cost:** A `*` or a set operation through which the value can't be followed is refused.
 

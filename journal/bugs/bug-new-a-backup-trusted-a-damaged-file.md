@@ -8,6 +8,6 @@
 
 **Fix:** It is always read, and replaced if it differs.
 
-**Test:** `test_damage_is_refused_before_anything_changes_and_the_next_backup_mends_it` in `tests/test_backups.py`.
+**Test:** `test_damage_is_refused_before_anything_changes_and_the_next_backup_mends_it` in `tests/backups/test_backups.py`.
 
 **Cost:** Each backup reads all that it does not send, which S3 may charge for. The time was not measured.

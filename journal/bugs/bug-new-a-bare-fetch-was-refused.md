@@ -6,6 +6,6 @@
 
 **Fix:** It is read as `FETCH NEXT FROM c`. The other short forms, such as `FETCH 5 c`, are still refused.
 
-**Test:** `tests/test_postgres.py`, `test_a_bare_fetch_gives_the_next_row`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_bare_fetch_gives_the_next_row`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** If that would change it, it is widened exactly.
 
-**Test:** `test_a_binary_real_is_not_rounded_twice` in `tests/test_carried_values.py`.
+**Test:** `test_a_binary_real_is_not_rounded_twice` in `tests/clients/test_carried_values.py`.
 
 **Cost:** None.

@@ -14,4 +14,4 @@ The likeliest way to such a build is closed, though: a new release of a library,
 
 What can also be done is to try real builds. `tests/real_upgrade.py` fills random views with a released program, upgrades a node at a time with a source and a sink under load, changes the rows, and compares each view with a new one. From a4d8d79, two seeds gave 103 views, and none differed.
 
-**Test:** `test_a_node_that_evaluates_differently_is_left_out_and_says_why` in `tests/test_upgrades.py`. `tests/known_bugs/test_upgrading.py` has the rest.
+**Test:** `test_a_node_that_evaluates_differently_is_left_out_and_says_why` in `tests/upgrades/test_upgrades.py`. `tests/known_bugs/test_upgrading.py` has the rest.

@@ -8,6 +8,6 @@
 
 **Fix:** It drops the current version, unless another session has given that a new query.
 
-**Test:** `test_a_cancelled_build_leaves_no_view_though_its_table_was_rewritten_meanwhile` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_a_cancelled_build_leaves_no_view_though_its_table_was_rewritten_meanwhile` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@ ran, but the commit runs them again, and then replaced the other's view.
 
 **Fix:** A transaction with `OR REPLACE` is never undone so. It stays wholly committed.
 
-**Test:** `tests/test_creates.py`, `test_a_cancelled_build_does_not_lose_a_view_that_its_commit_has_replaced`.
+**Test:** `tests/schemas/test_creates.py`, `test_a_cancelled_build_does_not_lose_a_view_that_its_commit_has_replaced`.
 
 **Cost:** If such a transaction's build is cancelled or fails, its views stay until they are dropped.

@@ -8,6 +8,6 @@
 
 **Fix:** A staged write notes that it is claiming before it asks. A commit first finishes such a claim, and to publish without that is an error.
 
-**Test:** `test_a_commit_keeps_its_rows_after_a_deletion_timed_out_while_it_claimed_their_table` in `tests/test_failed_statements.py`.
+**Test:** `test_a_commit_keeps_its_rows_after_a_deletion_timed_out_while_it_claimed_their_table` in `tests/transactions/test_failed_statements.py`.
 
 **Cost:** A tick at such a commit.

@@ -8,6 +8,6 @@
 
 **Fix:** The tokenizer gives that string dollar quotes. It is accepted from the second version, since older nodes could not parse such a view.
 
-**Test:** `test_a_frames_offset_may_be_a_literal_with_a_cast` in `tests/test_expressions.py`.
+**Test:** `test_a_frames_offset_may_be_a_literal_with_a_cast` in `tests/queries/test_expressions.py`.
 
 **Cost:** None.

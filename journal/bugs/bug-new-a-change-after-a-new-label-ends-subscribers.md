@@ -8,6 +8,6 @@
 
 **Fix:** Columns are compared without their labels. The scan keeps its own in the next version, since its constants were ranked by them, and the new ones would have `stage >= 'new'` pass other rows. Where labels differ, the query is bound again by its own names before it is compared.
 
-**Test:** `tests/test_subscribers_and_labels.py`.
+**Test:** `tests/subscriptions/test_subscribers_and_labels.py`.
 
 **Cost:** One more planning for such a subscriber at each later change of names.

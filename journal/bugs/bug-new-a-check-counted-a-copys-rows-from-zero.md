@@ -8,6 +8,6 @@
 
 **Fix:** `Relation::counting_from` renumbers both, and a load prints the detail.
 
-**Test:** `test_a_check_counts_a_files_rows_from_one` in `tests/test_load_times.py`.
+**Test:** `test_a_check_counts_a_files_rows_from_one` in `tests/writes/test_load_times.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Each item of `FROM` keeps its relation, and the nearest one in that schema is chosen. A view's tables may move, so a view goes by how their names are written. It is printed with an alias for the outer table.
 
-**Test:** `test_a_schema_before_a_column_tells_tables_of_one_name_apart` in `tests/test_definitions.py`.
+**Test:** `test_a_schema_before_a_column_tells_tables_of_one_name_apart` in `tests/schemas/test_definitions.py`.
 
 **Cost:** It holds from the cluster's second version. The upgrade builds such a view again, with other rows.

@@ -8,6 +8,6 @@
 
 **Fix:** Every command refuses another user than the administrator without `--credentials`, as the Python client does. A password is only sent over TLS.
 
-**Test:** `test_a_command_that_names_a_user_without_credentials_does_not_act_as_the_administrator` in `tests/test_security.py`.
+**Test:** `test_a_command_that_names_a_user_without_credentials_does_not_act_as_the_administrator` in `tests/security/test_security.py`.
 
 **Cost:** A script that gave `--user` or `DELTRIE_USER` to no effect now fails.

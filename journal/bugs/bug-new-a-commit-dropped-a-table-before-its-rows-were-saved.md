@@ -12,7 +12,7 @@ gives the tables their names in the step that drops the old ones. A cancellation
 step. Flight SQL's ingest commits in the same way, even if its client leaves.
 After a `DROP`, only a read of a new materialized view commits early.
 
-**Test:** `tests/test_drops.py`, `test_a_commit_whose_rows_do_not_fit_drops_nothing_and_creates_nothing`, the test before
+**Test:** `tests/schemas/test_drops.py`, `test_a_commit_whose_rows_do_not_fit_drops_nothing_and_creates_nothing`, the test before
 it, and `test_a_dropped_table_is_back_after_a_rollback`.
 
 **Cost:** The old table and the new must fit at once. An ingest that creates its table takes a tick more. The writes have

@@ -13,6 +13,6 @@ A broker always sends one whole batch. The library's limit on an answer also bou
 Its code for gzip and lz4 has no limit and no hook, and it aborts if an allocation fails. So on Linux the linker sends its calls of `inflate` and `LZ4F_decompress` through two functions of ours, which fail past the same limit.
 Those have public signatures that don't change, which the library's own functions lack. Snappy is left alone: its format can't shrink anything more than 22 times, so a batch of the brokers' default 1 MB stays small.
 
-**Test:** `test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory` in `tests/test_kafka_topics.py`, and the test after it.
+**Test:** `test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory` in `tests/connectors/test_kafka_topics.py`, and the test after it.
 
 **Cost:** With 512 MiB a task gets 64 KiB, or one batch, from a broker in each round trip. The effect on speed was not measured. The library triples its buffer, so it may refuse a batch in zstd of only a twelfth of the memory. A batch in gzip or lz4 that happened to fit may now stop the source.

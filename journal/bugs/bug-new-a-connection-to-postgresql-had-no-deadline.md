@@ -8,6 +8,6 @@
 
 **Fix:** Every socket comes from `Server::connect_with`, with keepalives and `TCP_USER_TIMEOUT`. The library takes no socket from its caller, so `source/replication.rs` now holds the conversation, with the library's framing and `postgres-protocol`'s passwords. A snapshot also probes the server every 2 s, which notices one that is frozen. We set no limit on a silent stream of the log: a sender that passes over a large transaction answers only at half of `wal_sender_timeout`.
 
-**Test:** `test_a_snapshot_gives_up_a_connection_that_has_gone_silent` and `test_the_servers_transaction_timeout_ends_neither_a_snapshot_nor_the_log` in `tests/test_postgres_connections.py`. `test_a_snapshot_starts_again_if_the_servers_processes_freeze` in `tests/test_postgres_source_limits.py`.
+**Test:** `test_a_snapshot_gives_up_a_connection_that_has_gone_silent` and `test_the_servers_transaction_timeout_ends_neither_a_snapshot_nor_the_log` in `tests/connectors/test_postgres_connections.py`. `test_a_snapshot_starts_again_if_the_servers_processes_freeze` in `tests/connectors/test_postgres_source_limits.py`.
 
 **Cost:** About 160 lines of protocol are ours. A snapshot has one more connection. Linux also counts a peer that reads nothing as silent, so a sink whose `COPY` is blocked for 30 s starts its transaction again.

@@ -11,6 +11,6 @@ cluster was asked whether a user had made it.
 
 The console, `/status` and queries of the `system` schema still go by the catalog at hand, since they are for when the cluster is down.
 
-**Test:** `tests/test_stale_answers.py`, `test_a_connection_is_not_answered_by_an_old_catalog`.
+**Test:** `tests/failures/test_stale_answers.py`, `test_a_connection_is_not_answered_by_an_old_catalog`.
 
 **Cost:** A denial, or such a query, costs a read index, and gets SQLSTATE 57P03 while the cluster is down.

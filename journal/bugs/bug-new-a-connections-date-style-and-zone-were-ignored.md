@@ -9,7 +9,7 @@
 passed over, since JDBC always sends its machine's zone in it. At first the refusal also hit other spellings of what holds, such as
 `GMT+0`, `UCT` and `standard_conforming_strings=1`. These are accepted, by `SET` too, as are `SET TIME ZONE DEFAULT` and `LOCAL`.
 
-**Test:** `tests/test_postgres.py`, `test_a_connection_that_asks_for_literals_to_be_read_otherwise_is_refused` and
+**Test:** `tests/clients/test_postgres.py`, `test_a_connection_that_asks_for_literals_to_be_read_otherwise_is_refused` and
 `test_a_connection_may_spell_the_settings_that_hold_in_other_ways`.
 
 **Cost:** A client that has such a setting no longer connects, even if it writes every date year first and every time with its offset.

@@ -8,6 +8,6 @@
 
 **Fix:** Such rows are left as they are.
 
-**Test:** "only generated columns" in `tests/test_definitions.py`.
+**Test:** "only generated columns" in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

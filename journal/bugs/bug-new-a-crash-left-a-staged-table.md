@@ -11,7 +11,7 @@ asked seals them into it, or else strikes the change before it votes. Such a cha
 lone `DROP` can be. A new table is still staged a tick earlier, but empty, and no name leads to it. So one that a
 failure has left can always be dropped (`gateway::staged`).
 
-**Test:** `tests/test_drops.py`, `test_a_commit_that_cannot_drop_writes_nothing` and the three after it. The simulation, with
+**Test:** `tests/schemas/test_drops.py`, `test_a_commit_that_cannot_drop_writes_nothing` and the three after it. The simulation, with
 `SIMULATION_COMMITS`. `crates/control/src/simulation/capacity.rs`, `a_removal_with_an_attachment_is_never_made_without_a_tick`.
 
 **Cost:** No tick overlaps the end of one that changes the catalog, and reads wait for it, so they now wait for such a

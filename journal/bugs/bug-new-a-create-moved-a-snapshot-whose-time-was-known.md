@@ -10,6 +10,6 @@
 
 Our first try counted `now()` too. A model that attacked it found that a session's first temporary table then failed after any `DEFAULT now()`.
 
-**Test:** `test_a_create_leaves_the_time_that_the_client_was_told` in `tests/test_isolation.py`.
+**Test:** `test_a_create_leaves_the_time_that_the_client_was_told` in `tests/transactions/test_isolation.py`.
 
 **Cost:** A transaction that has used `current_tick()` or `statement_timestamp()` fails if it builds on what has been created since, its session's temporary schema included.

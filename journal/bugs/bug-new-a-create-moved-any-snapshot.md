@@ -12,6 +12,6 @@ Our first try kept the snapshot whenever the change could be made in its catalog
 
 The same reader noted that `ROLLBACK TO SAVEPOINT` frees no lock, as it does in PostgreSQL. That is so, but the manual promises locks until the commit. It now also says this.
 
-**Test:** `test_a_create_does_not_move_the_snapshot` and the next three in `tests/test_isolation.py`.
+**Test:** `test_a_create_does_not_move_the_snapshot` and the next three in `tests/transactions/test_isolation.py`.
 
 **Cost:** As in PostgreSQL, a copy of a table that is not locked lacks the rows since the snapshot. A `TRUNCATE` or a `SERIALIZABLE` commit after a `CREATE` can get SQLSTATE 40001, as it would without that.

@@ -8,6 +8,6 @@
 
 **Fix:** `Rows` checks them itself, at each `FETCH` and each batch.
 
-**Test:** `test_a_revoke_reaches_the_rows_that_a_cursor_has_at_hand` in `tests/test_ways_past_rights.py`.
+**Test:** `test_a_revoke_reaches_the_rows_that_a_cursor_has_at_hand` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** None.

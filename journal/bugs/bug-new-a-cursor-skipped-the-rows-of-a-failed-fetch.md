@@ -8,6 +8,6 @@
 
 **Fix:** Any error in `Rows::send` marks it.
 
-**Test:** `tests/test_failed_cursors.py`.
+**Test:** `tests/transactions/test_failed_cursors.py`.
 
 **Cost:** None.

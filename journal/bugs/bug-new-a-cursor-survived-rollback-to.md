@@ -7,4 +7,4 @@
 
 **Fix:** It closes the cursors that were opened since.
 
-**Test:** `tests/test_commits.py`, `test_rolling_back_to_a_savepoint_closes_only_the_cursors_opened_since`.
+**Test:** `tests/transactions/test_commits.py`, `test_rolling_back_to_a_savepoint_closes_only_the_cursors_opened_since`.

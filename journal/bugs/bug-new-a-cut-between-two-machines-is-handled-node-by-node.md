@@ -11,6 +11,6 @@ all do. Two that miss each other for 3.5 s count as cut, and all such links are 
 TCP took 6 to give up the first link. On two cores shared with eight busy loops it was 10.4 to 10.7 s, in seven runs.
 
 **Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations`;
-`tests/test_faults_network.py`, `test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s`.
+`tests/faults/test_faults_network.py`, `test_a_cut_between_two_machines_of_many_nodes_stops_writes_for_at_most_15_s`.
 
 **Cost:** A cut between two living nodes now has one of them left out after about 10 s, where it could last about 14 before.

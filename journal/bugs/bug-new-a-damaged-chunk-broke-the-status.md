@@ -9,7 +9,7 @@ Neither gave a wrong answer or saved anything: an unfinished snapshot is deleted
 
 **Fix:** The hot keys go unnamed, and the eviction is put down to the damage.
 
-**Test:** `tests/test_takeover.py`, `test_the_status_is_given_while_the_rows_of_a_hot_key_are_damaged`, and
+**Test:** `tests/failures/test_takeover.py`, `test_the_status_is_given_while_the_rows_of_a_hot_key_are_damaged`, and
 `a_task_that_met_a_damaged_chunk_is_not_said_to_have_panicked` in `crates/node/src/tick/shell.rs`.
 
 **Cost:** None.

@@ -6,7 +6,7 @@
 
 **Fix:** Each part of the list must mean `ISO` or `MDY`. Any other is refused by name.
 
-**Test:** `tests/test_postgres.py`, `test_a_date_style_that_would_read_dates_in_another_order_is_refused`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_date_style_that_would_read_dates_in_another_order_is_refused`.
 
 **Cost:** A script that sets such a style now stops there, even if it writes all its dates year first. So does a connection that
 [asks for one](bug-new-a-connections-date-style-and-zone-were-ignored.md).

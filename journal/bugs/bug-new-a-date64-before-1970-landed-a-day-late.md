@@ -6,7 +6,7 @@
 
 **Fix:** The days are rounded down, and too many are refused. Loads and ingests have since come to refuse any time of day.
 
-**Test:** `tests/test_ingest.py`, `test_a_date64_with_a_time_of_day_is_refused` and
+**Test:** `tests/clients/test_ingest.py`, `test_a_date64_with_a_time_of_day_is_refused` and
 `test_a_date64_parameter_deletes_no_row_of_the_next_day`.
 
 **Cost:** Rows that were stored so keep their day.

@@ -10,6 +10,6 @@
 
 A model that attacked our first try found a decimal rounded to its old scale, which is now left out.
 
-**Test:** `test_a_default_keeps_its_value_when_its_column_gets_another_type` in `tests/test_altered_rows.py`.
+**Test:** `test_a_default_keeps_its_value_when_its_column_gets_another_type` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** As in PostgreSQL, the statement fails if that type can't be assigned to the new one.

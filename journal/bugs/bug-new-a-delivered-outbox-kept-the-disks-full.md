@@ -8,6 +8,6 @@
 
 **Fix:** That write counts as a deletion. While the cluster is full it takes two pieces at a time, since a deletion logs what it retracts.
 
-**Test:** `tests/test_full_outboxes.py`.
+**Test:** `tests/disks/test_full_outboxes.py`.
 
 **Cost:** None known.

@@ -53,4 +53,4 @@ The second keeps the bound, but has to wait for that history to pass, so it stal
 under `retain`. The third never stalls for long, but it allows only so much churn a second as the live size has room for. Rewriting a table of 4 MB
 20 times took 44 s, against 2 s without it. A small table that changes fast is an ordinary load, and its producers would fall behind without end, so none was kept.
 
-**Test:** `tests/test_churn.py`. `views_are_right_at_every_time_that_is_left_when_snapshots_lack_the_history_that_nobody_held` in `crates/dataflow/tests/recomputation/main.rs` takes shards over from such snapshots.
+**Test:** `tests/disks/test_churn.py`. `views_are_right_at_every_time_that_is_left_when_snapshots_lack_the_history_that_nobody_held` in `crates/dataflow/tests/recomputation/main.rs` takes shards over from such snapshots.

@@ -13,7 +13,7 @@ meets it, which counts too.
 **Still open:** By then there is no reserve, so [few deletes fit](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md).
 
 **Test:** `crates/store/src/tests/cases.rs`, `a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full` and the next two;
-`tests/test_limits.py`, `test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised`. Their quotas are imitated.
+`tests/memory/test_limits.py`, `test_reads_go_on_under_a_full_quota_and_inserts_once_it_is_raised`. Their quotas are imitated.
 
 **Cost:** The write that first meets a quota can fail its tick, which is a pause. Under a known quota each weighing lists the folder,
 and a measurement holds ticks up for at most half a second. For an instant it leaves no room, which can fail a write of the consensus log.

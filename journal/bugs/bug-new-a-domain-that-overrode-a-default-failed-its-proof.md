@@ -8,6 +8,6 @@
 
 **Fix:** It compares what the domain's own parts are bound to.
 
-**Test:** "a domain that overrides its parent's default" in `tests/test_definitions.py`.
+**Test:** "a domain that overrides its parent's default" in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

@@ -10,7 +10,7 @@ sends them from memory, and the replica writes them as a base of its own (`node:
 synced and its checkpoint is saved. Such a node is now drained like any other, and no longer [leaves early](bug-new-a-node-with-a-full-disk-could-not-be-drained.md).
 A disk that takes no snapshots still can't be given a copy, so [a repair or a move goes round it](bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md).
 
-**Test:** `tests/test_resizing.py`, `test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies` and the next two; `tests/test_limits.py`,
+**Test:** `tests/operations/test_resizing.py`, `test_a_node_that_cannot_write_snapshots_can_be_drained_of_the_only_copies` and the next two; `tests/memory/test_limits.py`,
 `test_a_lone_node_on_a_full_disk_can_hand_its_rows_to_a_new_one`. The simulation has the fault with `SIMULATION_UNSAVED=1`.
 
 **Cost:** Protocol 6. The owner makes a pass over the shard for each such replica, and the checkpoint lasts until they are filled. Those bases have no

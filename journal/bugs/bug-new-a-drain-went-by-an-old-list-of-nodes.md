@@ -9,6 +9,6 @@ One attempt with a paused node did not show it, as that node was no longer ready
 **Fix:** A node refuses a drain only after the cluster has confirmed that it is up to date. Its answer to a drain names its generation, and the command ignores
 any status from an earlier one.
 
-**Test:** `tests/test_stale_answers.py`, `test_a_drain_is_not_refused_by_an_old_list_of_nodes` and `test_a_drain_does_not_end_on_the_word_of_a_node_from_before_the_join`.
+**Test:** `tests/failures/test_stale_answers.py`, `test_a_drain_is_not_refused_by_an_old_list_of_nodes` and `test_a_drain_does_not_end_on_the_word_of_a_node_from_before_the_join`.
 
 **Cost:** While the cluster is down, a drain that would be refused gets "unavailable" instead, after 13 s. The answer of `/drain` has one more field.

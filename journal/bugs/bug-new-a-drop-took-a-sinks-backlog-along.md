@@ -8,6 +8,6 @@
 
 **Fix:** Each change of the catalog is compared with the sinks' holds before it commits. It waits for a sink that runs, and is otherwise refused.
 
-**Test:** `test_what_its_backlog_rests_on_is_dropped_only_once_it_has_caught_up` in `tests/test_kafka_sink.py`.
+**Test:** `test_what_its_backlog_rests_on_is_dropped_only_once_it_has_caught_up` in `tests/connectors/test_kafka_sink.py`.
 
 **Cost:** Under a Kafka sink, such a replacement and `DROP` can't share a transaction.

@@ -8,6 +8,6 @@
 
 **Fix:** It looks among the other objects too, and is refused.
 
-**Test:** `test_a_column_is_not_dropped_while_a_domain_draws_from_its_sequence` in `tests/test_definitions.py`.
+**Test:** `test_a_column_is_not_dropped_while_a_domain_draws_from_its_sequence` in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

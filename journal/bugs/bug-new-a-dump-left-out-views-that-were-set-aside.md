@@ -8,6 +8,6 @@ No query gave their statements either.
 **Fix:** It also lists those that are set aside, as that kind, and a dump keeps their statements. A restore names each and does not
 create it, since it may crash nodes again.
 
-**Test:** `tests/test_catalog.py`, `test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped`.
+**Test:** `tests/schemas/test_catalog.py`, `test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped`.
 
 **Cost:** `dump.json` has a new field, `is_set_aside`. An earlier release passes over it, and tries to create the view.

@@ -7,7 +7,7 @@ lacked that row, but had the rest of its batch.
 
 **Fix:** Both read one time, which a transaction holds, as for a dump of all tables.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_dump_of_one_table_leaves_out_no_count_that_has_just_become_negative`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_dump_of_one_table_leaves_out_no_count_that_has_just_become_negative`.
 
 **Cost:** Both queries together must fit in the 10 minutes for which a time can be held. If the table is replaced between them, the dump
 now fails, where it wrote the new one.

@@ -7,4 +7,4 @@ what `/dev/stdout` is.
 
 **Fix:** A path at which there is anything but a plain file is refused.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_dump_of_one_table_replaces_only_a_plain_file`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_dump_of_one_table_replaces_only_a_plain_file`.

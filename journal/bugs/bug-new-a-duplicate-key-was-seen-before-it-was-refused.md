@@ -8,6 +8,6 @@
 
 **Fix:** Only an `Execute` puts it off, and it is made up for before any other statement (`gateway::postgres::pipeline`).
 
-**Test:** `test_a_duplicate_key_is_found_before_a_query_though_an_insert_is_bound_behind_it` in `tests/test_postgres.py`.
+**Test:** `test_a_duplicate_key_is_found_before_a_query_though_an_insert_is_bound_behind_it` in `tests/clients/test_postgres.py`.
 
 **Cost:** None.

@@ -8,4 +8,4 @@
 [gets its name once they are saved](bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md). Dropping it after a
 failure was rejected, since that could take others' writes along.
 
-**Test:** `tests/test_ingest.py`, `test_an_ingest_that_is_refused_leaves_no_table`.
+**Test:** `tests/clients/test_ingest.py`, `test_an_ingest_that_is_refused_leaves_no_table`.

@@ -10,6 +10,6 @@
 
 **Still open:** A `CREATE` or an `ALTER` stays if a later statement fails. PostgreSQL refuses its like statements in such a text. We did not, since a secret, a source and its views are commonly sent together, which the first release allows.
 
-**Test:** `test_a_script_that_fails_has_dropped_no_source` in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_connector_scripts.py`.
+**Test:** `test_a_script_that_fails_has_dropped_no_source` in `tests/connectors/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_connector_scripts.py`.
 
 **Cost:** A text that drops a connector and creates it again, which the first release ran, must be sent in two parts.

@@ -8,7 +8,7 @@
 
 **Fix:** In part: the sample has 12 MiB. Longer runs of long rows still mislead it. DataFusion takes one batch size for an operator's whole run.
 
-**Test:** `tests/test_mixed_rows.py`.
+**Test:** `tests/memory/test_mixed_rows.py`.
 
 **Cost:** An operator reads up to 10 MiB more ahead.
 

@@ -8,6 +8,6 @@
 
 **Fix:** Each run of 12 different rows is hashed, and the cluster remembers a file's four least hashes. A new file is refused, with `--label` as the way on, if one of its 64 least is known. Single rows would not do, since unrelated files share those. Files of up to 24 rows use runs of three as well. A model that tested loads from outside doubled a short file by a new row at its top, so each end is also compared with the whole of any shorter file.
 
-**Test:** `test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label` in `tests/test_loading_again.py`. The next shows that files with few different rows still load.
+**Test:** `test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label` in `tests/loading/test_loading_again.py`. The next shows that files with few different rows still load.
 
 **Cost:** Up to eight more producers for each file, and a hash of every value in its first million rows. Overlapping exports need a label. A file that was sorted anew took [another fix](bug-new-a-file-that-was-sorted-anew-was-doubled.md).

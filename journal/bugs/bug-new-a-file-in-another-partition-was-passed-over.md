@@ -8,6 +8,6 @@
 
 **Fix:** The partition is part of the name.
 
-**Test:** `test_a_file_in_another_partition_is_another` in `tests/test_loading_again.py`.
+**Test:** `test_a_file_in_another_partition_is_another` in `tests/loading/test_loading_again.py`.
 
 **Cost:** A file that is moved to another such folder is loaded again.

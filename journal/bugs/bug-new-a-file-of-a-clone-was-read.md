@@ -17,7 +17,7 @@ designs could. A second copy of the list may be stale, and tells no clones apart
 put back from a backup. Files of earlier builds have no stamps, and [some still pass](bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md).
 
 **Test:** `crates/store/src/tests/cases.rs`, `a_file_of_another_cluster_that_is_renamed_into_the_series_is_refused` and the five after it;
-`tests/test_faults_disks.py`, `test_a_log_file_of_a_clone_is_not_read`.
+`tests/faults/test_faults_disks.py`, `test_a_log_file_of_a_clone_is_not_read`.
 
 **Cost:** protocol 7. Up to ten bytes in each log record, and about 16 in the ledger for each change of coordinator. The format is still 2: stamps lie at the
 ends of records, where earlier builds don't look, so an upgrade can be undone and done again. Such a build drops the ledger's stamps when it stores the ledger, and the times before that then have none.

@@ -32,5 +32,5 @@ decoding error, and the list's names of older files.
 
 **Cost:** One more read of each file at a start. A cluster of those builds must be dumped with c356bd0, and loaded anew.
 
-**Test:** `crates/store/src/tests/cases.rs`, `a_folder_with_a_file_that_has_no_stamp_is_refused_and_left_untouched`, and `tests/test_samples.py`
+**Test:** `crates/store/src/tests/cases.rs`, `a_folder_with_a_file_that_has_no_stamp_is_refused_and_left_untouched`, and `tests/upgrades/test_samples.py`
 with a folder that such a build wrote.

@@ -25,7 +25,7 @@ upgrade sets them aside too. The node then holds less, like one whose disk went 
 can't be told from one with files that were copied in from a folder of 1e53fc6, so one stray file kept a node from starting, and a cold start of three waited for it.
 
 **Test:** `crates/store/src/tests/cases.rs`, `a_file_that_is_copied_in_from_another_folder_is_set_aside` and those after it;
-`tests/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.
+`tests/faults/test_faults_disks.py`, `test_a_log_file_of_another_cluster_is_set_aside_and_the_one_that_it_replaced_is_mended`.
 `ticks_that_an_earlier_build_wrote_beside_a_foreign_file_are_claimed`, in `cases.rs`, shows that the node's own newer files are set aside, and is expected to fail.
 
 **Cost:** one small file and two syncs at a folder's first start, and longer file names. The format is still 2: no record changes, and

@@ -14,6 +14,6 @@ We rejected three designs on paper. The least hashes alone are equal for any two
 
 Two holes were closed later: [a dropped column](bug-new-a-file-was-doubled-after-a-column-was-dropped.md), and [a malformed row](bug-new-a-mended-file-was-doubled.md).
 
-**Test:** `test_a_file_with_most_rows_of_a_loaded_one_in_any_order_needs_a_label` and the next three in `tests/test_loading_again.py`, and those in `crates/deltrie/src/files/identity/sketch.rs`.
+**Test:** `test_a_file_with_most_rows_of_a_loaded_one_in_any_order_needs_a_label` and the next three in `tests/loading/test_loading_again.py`, and those in `crates/deltrie/src/files/identity/sketch.rs`.
 
 **Cost:** Up to 16 more producers for each file, and a hash of every value, also past the first million rows. For five million rows of four columns, on a busy machine, the command took 2.2, 2.9 and 2.3 s of CPU, against 2.2, 2.2 and 1.7. A day's file needs a label if most of its rows equal an earlier day's in every column. A file that has kept under about three rows in five, and no run of 12, is new: nothing tells it from such a day's.

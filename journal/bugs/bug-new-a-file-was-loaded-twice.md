@@ -10,6 +10,6 @@
 
 Earlier releases' loads are found by hashing the first row as each would have. For a changed default we try the values that the table holds. That failed for a random default, as a4d8d79 hashed a value that it never stored. There a file is refused if the table has its first row.
 
-**Test:** `tests/test_loading_again.py`.
+**Test:** `tests/loading/test_loading_again.py`.
 
 **Cost:** A new file is read three times and parsed twice, unless it gives the primary key; that was not measured. A finished one is no longer sent again. A file takes up to four more producers' records. A file that changes at both ends, or is renamed and changed in its first 64 rows, still passes for new.

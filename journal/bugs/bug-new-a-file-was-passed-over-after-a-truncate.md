@@ -9,6 +9,6 @@ Alone it would have been refused.
 from a table which the run never sees empty can't be told from a load that was simply run twice. So whenever a load passes over rows, it
 says that they may have been deleted since, and how to load them again.
 
-**Test:** `tests/test_restoring.py`, `test_a_file_is_not_taken_for_loaded_because_the_one_before_it_has_filled_the_emptied_table` and the next.
+**Test:** `tests/loading/test_restoring.py`, `test_a_file_is_not_taken_for_loaded_because_the_one_before_it_has_filled_the_emptied_table` and the next.
 
 **Cost:** Two more small queries for a run of several files.

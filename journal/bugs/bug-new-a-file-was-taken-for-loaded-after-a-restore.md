@@ -8,6 +8,6 @@ reported success, and added nothing.
 **Fix:** A load is refused if a restore has [found its table empty](bug-new-a-finished-restore-freed-anothers-producers.md) since. A new
 `--label` loads it again.
 
-**Test:** `tests/test_restoring.py`, `test_a_file_is_not_taken_for_loaded_once_its_table_has_been_restored_to_before_it` and the next.
+**Test:** `tests/loading/test_restoring.py`, `test_a_file_is_not_taken_for_loaded_once_its_table_has_been_restored_to_before_it` and the next.
 
 **Cost:** A file that the dump does hold is refused too, as it is after a restore into another cluster.

@@ -8,5 +8,5 @@ which no pair has.
 
 **Fix:** A side's filter allows for NULL keys.
 
-**Test:** `tests/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its cases are
+**Test:** `tests/queries/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its cases are
 `a-filtered-join-key-may-be-null-on-one-side.slt` and `a-side-may-have-null-keys-that-no-pair-has.slt`.

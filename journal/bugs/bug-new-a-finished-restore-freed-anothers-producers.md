@@ -9,6 +9,6 @@ table was empty, or once the same dump had sent new rows. It knew nothing of ano
 **Fix:** A restore that finds a table empty records that, before it holds any producer back (`files::refills`). The record of a finished
 restore counts only if no other load has set out to fill one of its tables since.
 
-**Test:** `tests/test_restoring.py`, `test_a_finished_restore_lets_no_producer_go_that_a_later_one_holds_back`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_finished_restore_lets_no_producer_go_that_a_later_one_holds_back`.
 
 **Cost:** One more small write for each table that a restore finds empty, whose row stays.

@@ -7,4 +7,4 @@
 
 **Fix:** Appends are bounded in bytes, and a transfer that makes progress goes on.
 
-**Test:** `tests/test_faults_network.py`, `test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link`.
+**Test:** `tests/faults/test_faults_network.py`, `test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link`.

@@ -15,6 +15,6 @@ We had left out keys that lead back through other tables, or that only a partiti
 What such a key will do can't be foreseen without reading other tables, to which the user may have no right. So the sink asks afterwards how many of its table's rows the transaction has touched. If that is not its own number, it compares the table's checksum, and rolls back if that differs. The count alone would be wrong with `track_counts = off`, or beside a trigger that keeps another column.
 A key that was added while the sink waited for the table's lock was missed too. It now takes the lock first.
 
-**Test:** Those from `test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row` to `test_nor_does_one_that_is_added_while_the_sink_waits_for_the_table`, in `tests/test_postgres_sink.py`.
+**Test:** Those from `test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row` to `test_nor_does_one_that_is_added_while_the_sink_waits_for_the_table`, in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** One more round trip for each time with changes, which was not timed. A key that acts and leads back in another way costs two more. Without counts, or beside such a trigger, it costs a scan of the table for each time that updates or deletes.

@@ -6,6 +6,6 @@
 
 **Fix:** The catalog notes that an administrator was a reader, until `WRITE` is granted too.
 
-**Test:** `tests/test_security.py`, `test_a_former_administrator_may_write_only_if_that_was_granted`.
+**Test:** `tests/security/test_security.py`, `test_a_former_administrator_may_write_only_if_that_was_granted`.
 
 **Cost:** One optional field in a user's entry. Earlier builds kept no such note, so those whom they made administrators still keep `WRITE`.

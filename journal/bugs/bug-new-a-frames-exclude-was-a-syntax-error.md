@@ -6,6 +6,6 @@
 
 **Fix:** It is looked for among a statement's tokens.
 
-**Test:** `tests/test_real_views.py`, `test_the_exclusion_of_a_frame_is_refused_by_name`.
+**Test:** `tests/queries/test_real_views.py`, `test_the_exclusion_of_a_frame_is_refused_by_name`.
 
 **Cost:** One more pass over the tokens.

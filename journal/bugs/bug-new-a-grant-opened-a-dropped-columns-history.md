@@ -8,7 +8,7 @@
 
 **Fix:** A user without `READ` can't resume a query that has lost a column since. A grant still opens the retained history of the other columns.
 
-**Test:** `tests/test_resuming_before_alters.py`.
+**Test:** `tests/subscriptions/test_resuming_before_alters.py`.
 
 **Cost:** Such a subscriber starts from a snapshot at once, and not only when it reaches the drop.
 

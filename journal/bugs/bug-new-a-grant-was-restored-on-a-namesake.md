@@ -8,6 +8,6 @@
 
 **Fix:** Relations are matched by their exact names, which no two share. Objects of one name are paired in the order of their creation, and get no grants if one is missing. That also serves the backups that exist.
 
-**Test:** `test_a_grant_comes_back_on_its_own_object_though_another_is_spelled_alike` in `tests/test_restore_runs.py`.
+**Test:** `test_a_grant_comes_back_on_its_own_object_though_another_is_spelled_alike` in `tests/backups/test_restore_runs.py`.
 
 **Cost:** None.

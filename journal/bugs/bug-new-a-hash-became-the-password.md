@@ -7,6 +7,6 @@ have it, the real password was refused, and whoever had seen the hash could sign
 
 **Fix:** A hash is refused. It can't be used, since signing in needs the salted password, which PostgreSQL's hash does not hold.
 
-**Test:** `tests/test_security.py`, `test_a_hash_does_not_become_a_password`.
+**Test:** `tests/security/test_security.py`, `test_a_hash_does_not_become_a_password`.
 
 **Cost:** No new password may look like a hash. Those that were set before are as they were.

@@ -8,6 +8,6 @@
 
 **Fix:** Both use `sql::max_row_bytes`, which counts binary values too.
 
-**Test:** `test_a_row_of_bytes_whose_copies_would_not_fit_is_refused` in `tests/test_large_rows.py`, and `a_long_row_is_repeated_a_few_times_in_each_batch` in `crates/sql/src/session/source.rs`.
+**Test:** `test_a_row_of_bytes_whose_copies_would_not_fit_is_refused` in `tests/memory/test_large_rows.py`, and `a_long_row_is_repeated_a_few_times_in_each_batch` in `crates/sql/src/session/source.rs`.
 
 **Cost:** A huge `BYTEA` that a small node used to take is now refused, as text is.

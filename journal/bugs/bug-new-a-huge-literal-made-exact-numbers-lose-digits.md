@@ -6,6 +6,6 @@
 
 **Fix:** That happens only where no exact number would lose digits.
 
-**Test:** `tests/test_types.py`, `test_a_number_that_no_decimal_holds_makes_no_exact_number_lose_digits`.
+**Test:** `tests/queries/test_types.py`, `test_a_number_that_no_decimal_holds_makes_no_exact_number_lose_digits`.
 
 **Cost:** The rest are refused as out of range.

@@ -12,7 +12,7 @@ inserts have stopped. If the node passes 90%, or loses a view, those that gained
 A first fix emptied the largest views at a gain of 4%, if together they were over three times the tables. A node with a large table still
 reached 916 MiB, and an ordinary load that filled a table with ten indexes lost one of them.
 
-**Test:** `tests/test_huge_rows.py`, `test_a_write_to_many_indexes_stays_within_the_memory_limit` and
+**Test:** `tests/memory/test_huge_rows.py`, `test_a_write_to_many_indexes_stays_within_the_memory_limit` and
 `test_a_node_that_is_sent_all_the_copies_of_a_write_stays_within_the_memory_limit`;
 `crates/dataflow/tests/work.rs`, `only_the_views_that_overfill_a_node_are_blamed_and_only_while_they_do`.
 

@@ -10,7 +10,7 @@ generation to be confirmed. The coordinator's simulation does not show that, sin
 If some voter with a sound disk does for 5 s, it hands over (`Coordinator::log_awaits_hung_disk`). At first the hung voter's own word counted too.
 In the simulation, five nodes with that voter as their only bridge then passed the lead round without end, where they had gone on after about 45 s.
 
-**Test:** `tests/test_faults_network.py`, `test_a_coordinator_whose_majority_needs_a_hung_disk_makes_way`. For the bridge,
+**Test:** `tests/faults/test_faults_network.py`, `test_a_coordinator_whose_majority_needs_a_hung_disk_makes_way`. For the bridge,
 `crates/control/src/simulation/tests/cuts.rs`, `a_coordinator_does_not_resign_for_nodes_that_only_a_voter_with_a_hung_disk_reaches`.
 
 **Cost:** Writes still stop for those 15 s and a change of coordinator. If every majority needs that disk, the lead may pass round while a link is cut.

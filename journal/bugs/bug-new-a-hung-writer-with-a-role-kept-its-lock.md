@@ -8,6 +8,6 @@
 
 **Fix:** They are ended as the session's user. The server also ends a writer that idles in a transaction for two minutes.
 
-**Test:** `test_a_new_writer_ends_a_hung_one_whose_user_takes_another_role` in `tests/test_postgres_sink.py`.
+**Test:** `test_a_new_writer_ends_a_hung_one_whose_user_takes_another_role` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** None.

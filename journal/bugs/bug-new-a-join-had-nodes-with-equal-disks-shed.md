@@ -18,7 +18,7 @@ A join among disks of a second [stops writes](bug-new-a-join-stops-writes-while-
 
 **Cost:** A disk of up to 375 ms no longer counts as failing when it is busy. It is still shed if it stands out, but not where that costs a copy.
 
-**Test:** `tests/test_slow_disks.py`, `test_the_copying_for_a_join_does_not_make_disks_seem_to_fail`. Of its 120 readings, 51 were over 0.75 s before, and none with the fix.
+**Test:** `tests/failures/test_slow_disks.py`, `test_the_copying_for_a_join_does_not_make_disks_seem_to_fail`. Of its 120 readings, 51 were over 0.75 s before, and none with the fix.
 The unit tests in `crates/control/src/meter.rs` cover the disks that must still be found.
 
 A model that attacked this measured one more cost. With one disk of four at 0.35 s a sync, writes were quick again after about 14 s, and not 4, in three runs.

@@ -8,6 +8,6 @@
 
 **Fix:** The default is left out first.
 
-**Test:** `test_a_default_that_is_no_jsonb_does_not_hold_the_source_up` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_a_default_that_is_no_jsonb_does_not_hold_the_source_up` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** None known.

@@ -8,6 +8,6 @@
 
 **Fix:** The progress topic gets the data's copies, and batches its size limit. `CREATE SINK` reads the cleanup policy, and takes up the transactional id once. A writer that is dropped aborts its transaction, which kept consumers waiting.
 
-**Test:** `test_what_the_brokers_would_never_take_is_refused` in `tests/test_kafka_sink.py`. The two tests after it have the rest.
+**Test:** `test_what_the_brokers_would_never_take_is_refused` in `tests/connectors/test_kafka_sink.py`. The two tests after it have the rest.
 
 **Cost:** A progress topic that exists keeps its copies.

@@ -8,6 +8,6 @@
 
 **Fix:** The manual and the changelog ask for that right. Without the read, the loss would go unnoticed. `CREATE SINK` tries a read, and an older sink shows the brokers' refusal until it is granted.
 
-**Test:** `test_create_sink_needs_the_right_to_read_its_topic` in `tests/test_kafka_topics.py`.
+**Test:** `test_create_sink_needs_the_right_to_read_its_topic` in `tests/connectors/test_kafka_topics.py`.
 
 **Cost:** One more right, before the upgrade.

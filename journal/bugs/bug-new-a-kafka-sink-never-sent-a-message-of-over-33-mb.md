@@ -8,6 +8,6 @@
 
 **Fix:** Both grow to the topic's limit. Small messages could then have filled a queue of up to 1 GB, so with such a topic the sink lets the queue drain after each 32 MiB.
 
-**Test:** `test_a_message_of_any_size_is_delivered_if_the_topic_takes_it` in `tests/test_kafka_sink.py`.
+**Test:** `test_a_message_of_any_size_is_delivered_if_the_topic_takes_it` in `tests/connectors/test_kafka_sink.py`.
 
 **Cost:** That pause, only for topics that take over 32 MiB. It was not timed.

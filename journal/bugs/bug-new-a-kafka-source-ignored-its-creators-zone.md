@@ -18,7 +18,7 @@ A default from a sequence is refused where a message could need it. To refuse ev
 
 We read the other statements that connectors write. A PostgreSQL source already gives `expires_at` its creator's zone, and the rest have only full names, and literals with offsets.
 
-**Test:** `tests/test_kafka_columns.py`.
+**Test:** `tests/connectors/test_kafka_columns.py`.
 
 **Cost:** Sources that exist keep UTC and their types. One that is created anew by the same text in another zone reads a `TIMESTAMP` in that zone, as a table does, even if its messages name none and mean UTC.
 `SERIAL` is refused in JSON or Avro without an envelope, even if every message has that column.

@@ -8,6 +8,6 @@
 
 **Fix:** `on_error` is `stop` by default. A task follows its table, and asks for the latest catalog before it rejects a message. A missing key takes its column's default.
 
-**Test:** `test_a_source_stops_at_a_message_that_it_cannot_read_unless_it_is_told_to_skip`, `test_a_running_source_takes_a_label_that_was_added_to_its_enum`, `test_a_missing_key_takes_its_columns_default_and_messages_keep_their_order` in `tests/test_kafka_decoding.py`.
+**Test:** `test_a_source_stops_at_a_message_that_it_cannot_read_unless_it_is_told_to_skip`, `test_a_running_source_takes_a_label_that_was_added_to_its_enum`, `test_a_missing_key_takes_its_columns_default_and_messages_keep_their_order` in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** A source that relied on skipping stops at its next bad message, until it is given the option.

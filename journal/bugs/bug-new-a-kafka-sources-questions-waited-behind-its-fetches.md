@@ -8,6 +8,6 @@
 
 **Fix:** Questions have a client of their own, which reads uncommitted. A fetch takes at most 1 MiB.
 
-**Test:** `test_a_backlog_begins_to_arrive_over_a_slow_link`, `test_a_source_that_an_open_transaction_holds_back_shows_its_lag` in `tests/test_kafka_topics.py`.
+**Test:** `test_a_backlog_begins_to_arrive_over_a_slow_link`, `test_a_source_that_an_open_transaction_holds_back_shows_its_lag` in `tests/connectors/test_kafka_topics.py`.
 
 **Cost:** Twice the connections. A task gets less from a broker in each round trip, which was not measured.

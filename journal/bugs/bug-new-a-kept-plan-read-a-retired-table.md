@@ -8,6 +8,6 @@
 
 **Fix:** A view keeps its plan only if each view that it reads has kept its own.
 
-**Test:** `test_a_view_of_a_join_follows_both_tables_after_they_were_altered_at_once` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_a_view_of_a_join_follows_both_tables_after_they_were_altered_at_once` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** Views that another change has outdated during an `ALTER` are still planned within the switch's tick.

@@ -8,6 +8,6 @@
 
 **Fix:** Another count for a key that nobody knows yet has no meaning, and is refused as such. We first refused any `_diff` there, but a test relies on one of 1. `INSERT` and `COPY` share the rule (`Relation::needs_new_keys`).
 
-**Test:** `test_a_row_with_a_count_must_give_its_own_key` in `tests/test_sequences.py`.
+**Test:** `test_a_row_with_a_count_must_give_its_own_key` in `tests/schemas/test_sequences.py`.
 
 **Cost:** A look at each inserted row's count.

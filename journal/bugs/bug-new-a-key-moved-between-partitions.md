@@ -8,6 +8,6 @@
 
 **Fix:** Deletions go first. The sink chooses the partition itself, from the key's sort key and the count that it noted at its creation. Sinks of the last release keep hashing a key as it is spelled, since anything else would move their keys. They note their count when this release first runs them. The topic may have grown by then, so it is the largest count that explains where some of its keys are.
 
-**Test:** `test_a_key_that_is_only_spelled_anew_keeps_its_row` in `tests/test_kafka_sink.py`. The test after it has the partitions.
+**Test:** `test_a_key_that_is_only_spelled_anew_keeps_its_row` in `tests/connectors/test_kafka_sink.py`. The test after it has the partitions.
 
 **Cost:** Partitions that are added later get no keyed messages. A time's changes are gone through twice.

@@ -10,7 +10,7 @@ after 6 s, and the sending started over. A large edit was also repeated with eve
 catalog to arrive, and does not send it a second time. A large edit goes by the link for data, one copy at a time, and so does its entry in the log.
 
 **Test:** `crates/exchange/tests/slow_links.rs`, `a_request_that_keeps_arriving_outlasts_its_timeout_and_keeps_its_link`. In
-`tests/test_faults_network.py`, `test_a_cluster_with_a_large_catalog_starts_again_over_slow_links` and
+`tests/faults/test_faults_network.py`, `test_a_cluster_with_a_large_catalog_starts_again_over_slow_links` and
 `test_a_large_definition_crosses_slow_links_and_nobody_is_evicted`.
 
 **Cost:** Protocol 5. Writes still wait while an edit is sent: that `CREATE` took 7 to 13 s.

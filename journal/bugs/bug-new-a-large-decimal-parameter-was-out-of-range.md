@@ -7,7 +7,7 @@ one with more places.
 
 **Fix:** It gives way to any computed type that it can't hold (`Prepared::schema_for`).
 
-**Test:** `tests/test_ingest.py`, `test_an_answer_has_room_for_a_large_decimal_parameter`, and `tests/test_postgres.py`,
+**Test:** `tests/clients/test_ingest.py`, `test_an_answer_has_room_for_a_large_decimal_parameter`, and `tests/clients/test_postgres.py`,
 `test_a_subscription_has_room_for_a_large_decimal_parameter`.
 
 **Cost:** Such a column may have fewer places than the prepared statement announced, where those were zeros.

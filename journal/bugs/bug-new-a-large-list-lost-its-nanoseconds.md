@@ -8,6 +8,6 @@
 
 **Fix:** It knows large ones too. Those of a fixed size are refused as such.
 
-**Test:** `test_a_parameter_with_a_fraction_of_a_microsecond_is_refused_in_a_large_list` in `tests/test_carried_values.py`.
+**Test:** `test_a_parameter_with_a_fraction_of_a_microsecond_is_refused_in_a_large_list` in `tests/clients/test_carried_values.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** A backup or a dump of a later version is refused.
 
-**Test:** `tests/test_versions_of_files.py`.
+**Test:** `tests/upgrades/test_versions_of_files.py`.
 
 **Cost:** The upgrade must be finished first, even if no definition would differ.

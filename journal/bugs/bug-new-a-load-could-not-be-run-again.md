@@ -6,4 +6,4 @@
 
 **Fix:** Every run fills in the time of the first.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_load_can_be_run_again_though_its_table_has_a_default_of_now`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_load_can_be_run_again_though_its_table_has_a_default_of_now`.

@@ -8,6 +8,6 @@
 
 **Fix:** It is refused before its first row, and says what to do. The manual says so too.
 
-**Test:** `test_a_file_that_lacks_a_serial_column_is_told_what_to_do` in `tests/test_load_times.py`.
+**Test:** `test_a_file_that_lacks_a_serial_column_is_told_what_to_do` in `tests/writes/test_load_times.py`.
 
 **Cost:** None. Such a file still needs `COPY`.

@@ -8,6 +8,6 @@ that were recorded for the old one.
 
 **Fix:** The streams of loads and restores also give the oid, and a node refuses one whose table has another.
 
-**Test:** `tests/test_load_and_dump.py`, `test_a_load_does_not_go_on_into_a_new_table_of_the_same_name`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_a_load_does_not_go_on_into_a_new_table_of_the_same_name`.
 
 **Cost:** One more field, which may be left out, in the descriptor of `DoPut`. Nodes of earlier releases pass over it.

@@ -16,6 +16,6 @@ An `INSERT` that names `_diff` [got the same check later](bug-new-a-retraction-g
 
 The new tests also showed that a load could not pass `CHECK (seen > '2020-01-01')` on such a column, since its first row was tried at time 0. That is mended.
 
-**Test:** `tests/test_load_times.py`.
+**Test:** `tests/writes/test_load_times.py`.
 
 **Cost:** A file with `_diff` that lacks such a column is read up to twice more, and each retraction takes up to 40 bytes of memory. It is refused if it retracts earlier rows, even where `current_date` would have matched. If a run was killed or refused by the cluster before its first batch, the next may give its rows that run's time. A run that is paused there for over five minutes can still leave two times in a file without such retractions.

@@ -75,4 +75,4 @@ A model ran them again on 4510c55d, with up to six times as much work as cores, 
 Ten were refused with no failure, nine of them in a lock's queue. Backups passed 180 s in each, and in two, service took over a minute to return. These were not traced to the end.
 The `COMMIT`s seem to have waited for holders that need more than the eight ticks that count. To count more would turn late answers into refusals with no failure, which the audit forbids too.
 
-**Test:** `tests/test_lock_queues.py`, `tests/test_deadlines.py` and `crates/node/src/deadline/tests.rs`. At 2bf9115e, a statement that had worked for 10 s when two of three nodes were killed was answered after 20.1 s.
+**Test:** `tests/transactions/test_lock_queues.py`, `tests/transactions/test_deadlines.py` and `crates/node/src/deadline/tests.rs`. At 2bf9115e, a statement that had worked for 10 s when two of three nodes were killed was answered after 20.1 s.

@@ -8,6 +8,6 @@
 
 **Fix:** After its claim, the batch is carried to any successor, and claims that.
 
-**Test:** `test_a_long_batch_of_upserts_goes_on_through_an_alter` in `tests/test_resuming.py`.
+**Test:** `test_a_long_batch_of_upserts_goes_on_through_an_alter` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** None.

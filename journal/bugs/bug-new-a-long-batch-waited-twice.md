@@ -8,6 +8,6 @@
 
 **Fix:** A claim that fails for an outage ends the write.
 
-**Test:** `test_a_long_batch_of_upserts_waits_only_once_for_a_quorum` in `tests/test_costly_rows.py`.
+**Test:** `test_a_long_batch_of_upserts_waits_only_once_for_a_quorum` in `tests/memory/test_costly_rows.py`.
 
 **Cost:** None.

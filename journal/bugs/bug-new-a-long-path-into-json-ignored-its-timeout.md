@@ -8,6 +8,6 @@
 
 **Fix:** Each step into a long text checks it. In a view the work is [still not counted](bug-new-costly-json-in-a-view-stops-all-writes.md).
 
-**Test:** `test_a_timeout_stops_a_long_path_into_deep_json` in `tests/test_costly_rows.py`.
+**Test:** `test_a_timeout_stops_a_long_path_into_deep_json` in `tests/memory/test_costly_rows.py`.
 
 **Cost:** None measured.

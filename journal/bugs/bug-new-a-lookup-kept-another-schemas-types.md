@@ -8,6 +8,6 @@
 
 **Fix:** It must have the same search path and time zone too.
 
-**Test:** `test_a_lookup_that_is_sent_again_has_the_types_of_the_present_search_path` in `tests/test_lookups.py`.
+**Test:** `test_a_lookup_that_is_sent_again_has_the_types_of_the_present_search_path` in `tests/queries/test_lookups.py`.
 
 **Cost:** A connection that changes its path parses such a lookup again.

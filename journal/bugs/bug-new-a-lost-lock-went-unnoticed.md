@@ -8,6 +8,6 @@
 
 **Fix:** Each further lock checks it, and so does a `COMMIT` that has nothing to write.
 
-**Test:** `test_a_lost_lock_fails_just_the_transactions_that_relied_on_it` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_a_lost_lock_fails_just_the_transactions_that_relied_on_it` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** Such a `COMMIT` asks the voters once, and fails if its lock is older than 20 s.

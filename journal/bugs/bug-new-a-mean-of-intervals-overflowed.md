@@ -8,6 +8,6 @@
 
 **Fix:** From the second version, one kernel divides the wide sum, by the same arithmetic.
 
-**Test:** `test_a_mean_of_intervals_needs_no_room_for_their_sum` in `tests/test_expressions.py`.
+**Test:** `test_a_mean_of_intervals_needs_no_room_for_their_sum` in `tests/queries/test_expressions.py`.
 
 **Cost:** An upgrade rebuilds the views that have one.

@@ -8,6 +8,6 @@
 
 **Fix:** The cluster keeps 32 rows of such a file, as hashes with their counts. Until its load is finished, or replaced by one with a label, each new file is searched for them, and refused if it has over three in four. To read on past the bad line would have been simpler, but does nothing for a file that was cut short.
 
-**Test:** `test_a_file_that_was_sorted_and_renamed_after_a_malformed_row_needs_a_label` and the next in `tests/test_loading_again.py`.
+**Test:** `test_a_file_that_was_sorted_and_renamed_after_a_malformed_row_needs_a_label` and the next in `tests/loading/test_loading_again.py`.
 
 **Cost:** 35 producers for such a file. While its load is unfinished, another file that draws from the same few rows can need a label.

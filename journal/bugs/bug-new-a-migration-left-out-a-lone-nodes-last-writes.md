@@ -8,6 +8,6 @@
 
 **Fix:** The two can't be told apart, so the command refuses if those ticks have rows. `--keep-last-writes` takes them in, and `--accept-loss` leaves them out.
 
-**Test:** `test_writes_that_a_lone_consensus_log_lacks_are_left_to_the_user` in `tests/test_migration.py`.
+**Test:** `test_writes_that_a_lone_consensus_log_lacks_are_left_to_the_user` in `tests/upgrades/test_migration.py`.
 
 **Cost:** A lone node that was killed under load needs one of the flags.

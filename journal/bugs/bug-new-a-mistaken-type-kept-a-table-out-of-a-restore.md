@@ -8,6 +8,6 @@
 
 **Fix:** They are tried against enums and domains of text too. If the bare table refuses them, such columns become `TEXT`, and get back each type that fits.
 
-**Test:** `test_a_type_that_the_last_release_mistook_keeps_no_rows_out` in `tests/test_failing_definitions.py`.
+**Test:** `test_a_type_that_the_last_release_mistook_keeps_no_rows_out` in `tests/backups/test_failing_definitions.py`.
 
 **Cost:** A restore reads such tables once more.

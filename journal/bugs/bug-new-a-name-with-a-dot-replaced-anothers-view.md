@@ -8,6 +8,6 @@
 
 **Fix:** Only a view with the same schema and name is replaced. The other still keeps the name from being used, since Flight and files couldn't tell the two apart.
 
-**Test:** `test_a_name_with_a_dot_replaces_no_view_of_another_schema` in `tests/test_ways_past_rights.py`.
+**Test:** `test_a_name_with_a_dot_replaces_no_view_of_another_schema` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** If the disks fill with such a write of several parts, the source takes a new snapshot, as `RELOAD` does. To write the backlog in parts would show the new column too early, or the old shape too late.
 
-**Test:** `test_a_source_gets_past_a_new_column_though_the_backlog_before_it_does_not_fit` in `tests/test_full_staging.py`.
+**Test:** `test_a_source_gets_past_a_new_column_though_the_backlog_before_it_does_not_fit` in `tests/disks/test_full_staging.py`.
 
 **Cost:** The disks still fill once, and other writes can be refused until the rollback. The source also reloads if something else fills them at that moment.

@@ -8,6 +8,6 @@
 
 **Fix:** A new column whose printing can be altered, other than by an enum of ours, reloads the source.
 
-**Test:** `test_a_new_columns_composite_type_may_be_altered_before_the_source_looks` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_a_new_columns_composite_type_may_be_altered_before_the_source_looks` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** A snapshot for each such column, even if its type was left alone.

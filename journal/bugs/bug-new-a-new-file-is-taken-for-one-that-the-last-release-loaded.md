@@ -8,6 +8,6 @@
 
 **Fix:** Those types are compared as text, and a NULL must be one in the table too.
 
-**Test:** `test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded` in `tests/test_loading_again.py`.
+**Test:** `test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded` in `tests/loading/test_loading_again.py`.
 
 **Cost:** A file whose NULLs or documents have since been changed in the table is no longer found by this search, as with any other value.

@@ -8,6 +8,6 @@
 
 **Fix:** Both places ask `SqlType::is_same_but_for_labels`.
 
-**Test:** `test_a_new_label_ends_no_subscription_and_fails_no_reader` and the next in `tests/test_altered_rows.py`.
+**Test:** `test_a_new_label_ends_no_subscription_and_fails_no_reader` and the next in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** None. A subscription that compares by the order of labels still ends with an error at the first row with the new one, and must be resumed.

@@ -8,6 +8,6 @@
 
 **Fix:** One that has given nothing starts again, up to four times. If its columns have been sent and the new ones differ, it gets 72000.
 
-**Test:** `test_a_new_subscriber_always_finds_a_table_that_is_being_replaced` in `tests/test_resuming.py`. It is a race, so it may pass without the fix.
+**Test:** `test_a_new_subscriber_always_finds_a_table_that_is_being_replaced` in `tests/subscriptions/test_resuming.py`. It is a race, so it may pass without the fix.
 
 **Cost:** None.

@@ -16,5 +16,5 @@ The kernel sends that to a group of processes that loses its parent while one of
 
 **Fix:** None. A node now logs that a signal has stopped it, and the tests report the exit code of one that ends, so a second case would say more.
 
-**Test:** None shows it. Every test of a cluster fails if a node ends by itself. `tests/test_commands.py`,
+**Test:** None shows it. Every test of a cluster fails if a node ends by itself. `tests/operations/test_commands.py`,
 `test_a_node_that_a_signal_stops_says_so`, covers the log.

@@ -13,6 +13,6 @@
 - Before a generation's first read, a worker merges what it took over until a reader can hold it.
 - The log is decoded 1 MiB at a time, and not 4. A short lack of memory is waited out, where it used to cost the saved views.
 
-**Test:** `test_a_node_that_restarts_after_a_large_load_stays_within_its_memory_and_serves` in `tests/test_beyond_memory.py`, and `hundreds_of_cold_batches_are_merged_with_a_few_megabytes_read_ahead` and its neighbour in `crates/trace/tests/model/cold.rs`.
+**Test:** `test_a_node_that_restarts_after_a_large_load_stays_within_its_memory_and_serves` in `tests/memory/test_beyond_memory.py`, and `hundreds_of_cold_batches_are_merged_with_a_few_megabytes_read_ahead` and its neighbour in `crates/trace/tests/model/cold.rs`.
 
 **Cost:** A takeover of more than fits in memory may merge before its first tick. A node of 320 MiB with 1 GB of rows and 276 MiB of log was ready after 7.6 s, of which 2.3 went into reading the log. That is one run of a development build on an overloaded machine.

@@ -10,7 +10,7 @@
 waits until no shard is short of copies, or, with too few machines for that, until every copy that can be made is whole. `/status` has
 `shards_being_copied` for this.
 
-**Test:** `tests/test_limits.py`, `test_a_node_can_be_drained_after_another_program_has_filled_its_disk`; `crates/deltrie/src/drain.rs`;
-`tests/test_resizing.py`, `test_a_node_whose_renames_fail_can_be_drained` and the next.
+**Test:** `tests/memory/test_limits.py`, `test_a_node_can_be_drained_after_another_program_has_filled_its_disk`; `crates/deltrie/src/drain.rs`;
+`tests/operations/test_resizing.py`, `test_a_node_whose_renames_fail_can_be_drained` and the next.
 
 **Cost:** The drain of a dead node lasts as long as the repair.

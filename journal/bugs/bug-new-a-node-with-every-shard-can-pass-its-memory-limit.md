@@ -19,6 +19,6 @@ But in three cold starts of nodes of 540 MiB, one refused a `count(*)` for want 
 
 **Test:** `crates/control/src/simulation/capacity.rs`, `a_cold_start_spreads_the_shards_of_a_node_that_has_them_all_unless_it_has_ample_memory`;
 `crates/node/src/copies/restore.rs`, `chunks_are_not_loaded_ahead_of_need_into_a_node_that_is_at_its_limit`. The rest ended with
-[rows on disk](../380-where-do-rows-go-that-do-not-fit.md), and its test is in `tests/test_faults_processes.py`.
+[rows on disk](../380-where-do-rows-go-that-do-not-fit.md), and its test is in `tests/faults/test_faults_processes.py`.
 
 **Cost:** A start that spreads shards waits until their new owners have fetched them.

@@ -8,6 +8,6 @@
 
 **Fix:** `ADD COLUMN` and `ALTER COLUMN TYPE` refuse that. An edition for each column would have changed the stored format.
 
-**Test:** `test_an_old_table_gets_no_new_numeric_that_rounds` in `tests/test_altered_rows.py`.
+**Test:** `test_an_old_table_gets_no_new_numeric_that_rounds` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** Such a migration must give a precision.

@@ -10,6 +10,6 @@ been told, and its values were cast to the new ones.
 **Fix:** If planning would change a parameter's type, the statement is planned with the types that the client was told, as in PostgreSQL.
 Text stays open, since it is read as a quoted literal is.
 
-**Test:** `tests/test_commits.py`, `test_a_parameter_keeps_its_type_when_its_table_is_made_again`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_parameter_keeps_its_type_when_its_table_is_made_again`.
 
 **Cost:** Such a statement must be prepared again to take values that only the new type holds.

@@ -8,6 +8,6 @@
 
 **Fix:** One more log keeps the names of dropped relations that have namesakes in other schemas. A search for an earlier time ends at such a name, and is refused.
 
-**Test:** `test_a_past_time_never_leads_to_a_table_that_a_dropped_one_hid_then` in `tests/test_resuming.py`.
+**Test:** `test_a_past_time_never_leads_to_a_table_that_a_dropped_one_hid_then` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** It keeps 100 names. For a time before those, a name that is not in the path's first schema must be written with its own.

@@ -8,6 +8,6 @@
 
 **Fix:** `Catalog::prepare_as_of` asks that too, and refuses with SQLSTATE 72000.
 
-**Test:** `test_a_time_before_an_upgrade_reads_the_same_or_is_refused` in `tests/test_upgrades.py`.
+**Test:** `test_a_time_before_an_upgrade_reads_the_same_or_is_refused` in `tests/upgrades/test_upgrades.py`.
 
 **Cost:** A query with a changed function, or with syntax that is new, can't read a time before the upgrade.

@@ -8,6 +8,6 @@
 
 **Fix:** The confirmation lapses whenever more arrives from the client.
 
-**Test:** `test_a_pipelines_insert_follows_a_setval_that_was_answered_before_it_was_sent` in `tests/test_sequence_faults.py`.
+**Test:** `test_a_pipelines_insert_follows_a_setval_that_was_answered_before_it_was_sent` in `tests/schemas/test_sequence_faults.py`.
 
 **Cost:** A long batch that needs the catalog confirms it once for each read from its socket.

@@ -8,6 +8,6 @@
 
 **Fix:** A query that reads one fails with 55000, and names it. It is known by pg_dump's layout of its text. To drop it when its replacement fails would have given a failed statement an effect.
 
-**Test:** `test_a_placeholder_of_pg_dump_gives_no_row_until_it_is_replaced` in `tests/test_schemas.py`.
+**Test:** `test_a_placeholder_of_pg_dump_gives_no_row_until_it_is_replaced` in `tests/schemas/test_schemas.py`.
 
 **Cost:** A view of NULLs that a user lays out just so is refused too. A dump that has been reformatted is not recognised.

@@ -8,7 +8,7 @@ opened one, emptied the table and copied what it fetched to another lost all the
 
 **Fix:** Before a connection changes anything, it opens each named portal of a query that has not started, as `DECLARE` does.
 
-**Test:** `tests/test_postgres.py`, `test_a_portal_does_not_see_changes_that_follow_its_bind`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_portal_does_not_see_changes_that_follow_its_bind`.
 
 **Cost:** If such a query is refused, the change gets the error. What others commit between the `Bind` and the
 opening can still be seen, unless the transaction already reads at one time.

@@ -8,6 +8,6 @@
 
 **Fix:** A portal keeps the search path and the time zone of its `Bind`, and is started with those.
 
-**Test:** `tests/test_portals.py`.
+**Test:** `tests/clients/test_portals.py`.
 
 **Cost:** Each `Bind` copies those two settings, if they are set.

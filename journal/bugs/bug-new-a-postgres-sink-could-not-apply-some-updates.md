@@ -8,6 +8,6 @@
 
 **Fix:** Old and new rows are rows of their own, with the table's very types. After a clash the rows are deleted and inserted again, unless a foreign key would act on that. Our first try asked about foreign keys only on connecting, and its test lost a child row. `CREATE SINK` tries the `COPY`, and refuses columns that round.
 
-**Test:** `test_columns_with_lengths_and_scales_are_updated_in_place` in `tests/test_postgres_sink.py`. Its neighbours have the rest.
+**Test:** `test_columns_with_lengths_and_scales_are_updated_in_place` in `tests/connectors/test_postgres_sink.py`. Its neighbours have the rest.
 
 **Cost:** A savepoint and one more statement for each time. That was not measured.

@@ -8,4 +8,4 @@ under the old names and types. psycopg prepares any statement that it has run fi
 **Fix:** Describing its portal gives the columns of the cursor that now has the name, as in PostgreSQL. A client that relies on an earlier
 description gets 0A000 if they differ, as it does for a query.
 
-**Test:** `tests/test_commits.py`, `test_a_prepared_fetch_has_the_columns_of_the_cursor_that_it_reads`.
+**Test:** `tests/transactions/test_commits.py`, `test_a_prepared_fetch_has_the_columns_of_the_cursor_that_it_reads`.

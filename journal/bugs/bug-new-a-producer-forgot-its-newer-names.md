@@ -10,6 +10,6 @@
 
 We first thought of a rule that needs no client: a name means the first column that had it after the producer's start. But migrations use names such as `wide` for a moment. A producer that later wrote a real `wide` would have reached the wrong column.
 
-**Test:** `test_a_name_that_is_newer_than_a_producer_stays_with_the_column_that_it_first_wrote` and `test_a_newer_name_keeps_its_column_though_its_first_acknowledgement_was_lost` in `tests/test_reconnected_names.py`.
+**Test:** `test_a_name_that_is_newer_than_a_producer_stays_with_the_column_that_it_first_wrote` and `test_a_newer_name_keeps_its_column_though_its_first_acknowledgement_was_lost` in `tests/subscriptions/test_reconnected_names.py`.
 
 **Cost:** A batch with a new name waits for one confirmation of the catalog. Clients of plain Flight must pass `later_names` on themselves.

@@ -8,6 +8,6 @@
 
 **Fix:** Without credentials, a user's producer that has no number is refused if the administrator has one of that name. To let it take that one over would make a producer that really is new skip batches.
 
-**Test:** `tests/test_producers_of_users.py`.
+**Test:** `tests/security/test_producers_of_users.py`.
 
 **Cost:** There, a user can't begin a producer under a name that the administrator has used. Opening a user's stream takes one or two more lookups.

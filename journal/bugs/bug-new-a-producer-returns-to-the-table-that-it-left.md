@@ -10,6 +10,6 @@
 
 A name can also change between a stream's opening and its first acknowledgement. That one then carries `names_at`, which both libraries use.
 
-**Test:** `tests/test_reconnected_names.py`.
+**Test:** `tests/subscriptions/test_reconnected_names.py`.
 
 **Cost:** A producer is refused if its name's last holder was dropped, though it never wrote there. One is also refused when it connects again if the rename of a column since its start is over 100 changes back, where it used to take the present names in silence. At first any 100 changes did that, and a model that tested the fix from outside stopped a producer by 100 swaps.

@@ -9,6 +9,6 @@
 **Fix:** A client gives all its streams one random number, which travels with their claims. Streams with the same number end each other with `UNAVAILABLE`, so `ABORTED` always means a rival.
 No time limit on excuses is safe, since a node can be paused for any time. Asking for the last saved batch would miss a rival that has yet to save one.
 
-**Test:** `test_so_it_does_if_the_first_has_lived_through_an_outage` and the next, in `tests/test_python_client.py`. The Rust client has no test of it.
+**Test:** `test_so_it_does_if_the_first_has_lived_through_an_outage` and the next, in `tests/clients/test_python_client.py`. The Rust client has no test of it.
 
 **Cost:** A new kind of claim, from the cluster's second version on. At the first, clients keep their excuses.

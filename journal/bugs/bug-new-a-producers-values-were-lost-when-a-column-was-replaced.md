@@ -10,6 +10,6 @@
 
 A model that attacked our first try still lost values if the column had been renamed before: a stream looked for the heir by the producer's name, and a waiting batch by the column's. Both now try the column's, and then the producer's. A producer that wrote both columns was refused, and now the new one wins. A name that a stream first uses later stays with its column too, but only on that stream.
 
-**Test:** `tests/test_producers_beside_migrations.py`.
+**Test:** `tests/writes/test_producers_beside_migrations.py`.
 
 **Cost:** A waiting batch with defaults is converted again after any change to its table. If it is very large, its producer must send it again.

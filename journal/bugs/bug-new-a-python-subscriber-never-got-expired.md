@@ -8,6 +8,6 @@
 
 **Fix:** It does now.
 
-**Test:** `test_a_subscriber_whose_time_is_gone_gets_expired` in `tests/test_python_client.py`.
+**Test:** `test_a_subscriber_whose_time_is_gone_gets_expired` in `tests/clients/test_python_client.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** A thread takes each time as it arrives, and adds it to those that wait. Subscribing again when behind would need history that the node has let go.
 
-**Test:** `test_a_subscriber_that_merges_gets_the_net_changes_of_all_that_has_arrived` in `tests/test_python_client.py`.
+**Test:** `test_a_subscriber_that_merges_gets_the_net_changes_of_all_that_has_arrived` in `tests/clients/test_python_client.py`.
 
 **Cost:** A thread for each such subscriber, and memory for the net changes that it has yet to take.

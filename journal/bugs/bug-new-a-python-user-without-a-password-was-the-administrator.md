@@ -8,6 +8,6 @@
 
 **Fix:** It fails with `UNAUTHENTICATED`. Sending the name alone would not do, since any name stands for the administrator until there is a user.
 
-**Test:** `test_a_user_without_a_password_does_not_become_the_administrator` in `tests/test_python_client.py`.
+**Test:** `test_a_user_without_a_password_does_not_become_the_administrator` in `tests/clients/test_python_client.py`.
 
 **Cost:** Such a program must give a password, or no user.

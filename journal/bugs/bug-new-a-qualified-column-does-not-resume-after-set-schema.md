@@ -8,6 +8,6 @@
 
 **Fix:** It takes the name from the definition, as the lookup of the relation does.
 
-**Test:** `test_a_subscriber_resumes_after_its_table_has_moved_to_another_schema` in `tests/test_reconnected_names.py`.
+**Test:** `test_a_subscriber_resumes_after_its_table_has_moved_to_another_schema` in `tests/subscriptions/test_reconnected_names.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** One that names anything does.
 
-**Test:** `tests/test_stale_types.py`, which must repeat the race.
+**Test:** `tests/queries/test_stale_types.py`, which must repeat the race.
 
 **Cost:** Such a query takes a round trip between nodes.

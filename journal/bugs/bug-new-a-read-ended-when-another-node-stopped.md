@@ -23,7 +23,7 @@ We had also listed a filter that calls `random()`. That was wrong: the reader's 
 - in a cluster that is still at its first version, if that node had sent over 1 MiB or the query has a filter, since that version's messages have no counts;
 - if the new owner no longer has the read's time, or has computed the view again with other hot keys.
 
-**Test:** `tests/test_interrupted_reads.py`, which failed at dc1b34fc; the model in `crates/node/src/read/parts.rs`. The two tests in `tests/test_upgrades.py` no longer wait for their snapshots. Its tests of many keys and of groups failed at 2bf9115e.
+**Test:** `tests/subscriptions/test_interrupted_reads.py`, which failed at dc1b34fc; the model in `crates/node/src/read/parts.rs`. The two tests in `tests/upgrades/test_upgrades.py` no longer wait for their snapshots. Its tests of many keys and of groups failed at 2bf9115e.
 `tests/known_bugs/test_interrupted_groups.py` is expected to fail.
 
 **Cost:** Two new variants of messages, from the second version on. Rows that are skipped cross the network twice. A subscriber with over 512 KiB from one owner no longer shares a pass with others. A large lookup sends its first 1 MiB from each owner twice, and a statement that starts over skips the values that it had drawn from sequences. None of this was timed.

@@ -9,6 +9,6 @@ lacked a table.
 does not fix its time, starts again instead, up to four times, on either port (`gateway/src/replaced.rs`). A subscription still fails with 42P01.
 A commit that writes to the old table [now gets 40001](bug-new-a-transaction-went-on-with-a-replaced-table.md).
 
-**Test:** `tests/test_drops.py`, `test_a_transaction_that_has_lost_its_table_to_a_replacement_is_told_to_run_again` and the one after it.
+**Test:** `tests/schemas/test_drops.py`, `test_a_transaction_that_has_lost_its_table_to_a_replacement_is_told_to_run_again` and the one after it.
 
 **Cost:** Flight sends a query's schema only with its first row or its end.

@@ -10,7 +10,7 @@
 
 Our first try left such reads unchecked, as PostgreSQL does. Two `DELETE`s then each removed the other's copy of a row, though we promise that they are serializable.
 
-**Test:** `test_a_write_locks_no_table_that_its_user_may_only_read` in `tests/test_ways_past_rights.py`.
+**Test:** `test_a_write_locks_no_table_that_its_user_may_only_read` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** Such a write gets 40001 if the rows that it read have changed, and so may never succeed if it reads all of a busy table. Its commit holds up that table's writers for a few ticks.
 

@@ -8,6 +8,6 @@
 
 **Fix:** `Need::to_lock` asks for `UPDATE` on the tables.
 
-**Test:** `test_a_reader_cannot_lock_a_table_through_a_view_of_its_own` in `tests/test_ways_past_rights.py`.
+**Test:** `test_a_reader_cannot_lock_a_table_through_a_view_of_its_own` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** `UPDATE` on a view is no longer enough to lock it.

@@ -7,6 +7,6 @@ where PostgreSQL leaves it idle. `DROP INDEX` of a missing index gave 42P01, whe
 
 **Fix:** The modes are checked first, and a missing index has its own SQLSTATE.
 
-**Test:** `tests/test_creates.py`, `test_savepoints_and_default_modes_answer_as_in_postgresql`.
+**Test:** `tests/schemas/test_creates.py`, `test_savepoints_and_default_modes_answer_as_in_postgresql`.
 
 **Cost:** None.

@@ -9,4 +9,4 @@ applied, even if it had come with another dump.
 **Fix:** A restore first asks for all the numbers, and sets none if it must refuse. It also refuses a higher number that came with
 another dump. The refusal spells out every `DROP PRODUCER` that is needed.
 
-**Test:** `tests/test_restoring.py`, `test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batches`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batches`.

@@ -1,6 +1,6 @@
 # A reload brought back an unlogged partition
 
-**Found by:** `tests/test_random_upstream.py`, at seed 347, after [the source's rule was turned round](bug-new-a-source-took-unknown-ddl-for-harmless.md).
+**Found by:** `tests/connectors/test_random_upstream.py`, at seed 347, after [the source's rule was turned round](bug-new-a-source-took-unknown-ddl-for-harmless.md).
 
 **Showed as:** A partition that is a table of its own here stopped when it was made unlogged. The next reload made it readable again, and none of its changes arrived.
 
@@ -8,7 +8,7 @@
 
 **Fix:** Every table is.
 
-**Test:** `test_a_reload_does_not_bring_back_an_unlogged_partition_that_is_a_table_of_its_own` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_a_reload_does_not_bring_back_an_unlogged_partition_that_is_a_table_of_its_own` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** `CREATE SOURCE` refuses a publication with such a partition.
 

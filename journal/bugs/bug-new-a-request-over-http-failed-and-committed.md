@@ -8,6 +8,6 @@
 
 **Fix:** The connection itself refuses. Our first try did so before it had judged the rights for a `COPY FROM`, which a test of those caught.
 
-**Test:** `test_statements_that_end_in_a_refused_copy_over_http_have_no_effect` in `tests/test_session_statements.py`.
+**Test:** `test_statements_that_end_in_a_refused_copy_over_http_have_no_effect` in `tests/clients/test_session_statements.py`.
 
 **Cost:** None.

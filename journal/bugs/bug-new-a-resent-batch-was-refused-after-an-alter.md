@@ -13,4 +13,4 @@ The upper half was first of Arrow's types and buffers, so a batch that came agai
 kind: any integer to 64 bits, any text to plain UTF-8, any time to microseconds. The order of columns, and a `_diff` of ones, don't count. A dictionary can mean gigabytes, so the memory for that is reserved first.
 Only a table can say that the text `1` is the number 1, or that 1.5 is 1.50, so after an `ALTER` those are different batches.
 
-**Test:** `tests/test_resent_across_alter.py`.
+**Test:** `tests/writes/test_resent_across_alter.py`.

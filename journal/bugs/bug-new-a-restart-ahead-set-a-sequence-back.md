@@ -14,6 +14,6 @@ A model that attacked the second fix showed two needless refusals. Under `REPEAT
 
 **Still open:** A transaction that has locked all the tables that use the sequence is guarded only if its restart is at or past the mark. An insert draws before it waits for a lock, so otherwise the usual `LOCK TABLE`, `max(id)` and `RESTART` would not commit beside writers. Those inserts fail with 40001, so only a value that is drawn for something else comes twice. `tests/known_bugs/test_overtaken_restarts.py` shows it.
 
-**Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** In a transaction, a restart that goes back to a value other than the first can fail while others draw, and skips some values if it is rolled back.

@@ -7,4 +7,4 @@
 **Fix:** The catalog is sent first, and the node is let in once it has planned it. See
 [232](../232-when-does-a-new-node-plan-the-catalog.md).
 
-**Test:** `tests/test_catalog.py`, `test_a_node_that_returns_plans_the_catalog_before_it_enters_a_generation`.
+**Test:** `tests/schemas/test_catalog.py`, `test_a_node_that_returns_plans_the_catalog_before_it_enters_a_generation`.

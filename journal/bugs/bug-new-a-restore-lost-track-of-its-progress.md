@@ -8,6 +8,6 @@
 
 **Fix:** While a restore is unfinished, an empty table with `expires_at` counts as read back if there is a receipt for its last attempt. The cluster records which restore began last, and another is refused while tables of that one are left.
 
-**Test:** `test_a_restore_is_finished_though_a_tables_rows_have_expired_and_no_other_restore_ends_it` in `tests/test_restore_runs.py`.
+**Test:** `test_a_restore_is_finished_though_a_tables_rows_have_expired_and_no_other_restore_ends_it` in `tests/backups/test_restore_runs.py`.
 
 **Cost:** To have an unfinished restore fill such a table again, drop it. To truncate it is not enough.

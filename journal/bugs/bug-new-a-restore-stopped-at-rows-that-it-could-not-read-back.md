@@ -8,6 +8,6 @@
 
 **Fix:** All its batches have been acknowledged by then. So the restore names the table as unchecked, brings the rest, and ends in an error. Another run tries the check again.
 
-**Test:** `test_a_table_of_rows_too_large_to_read_back_keeps_nothing_else_from_being_restored` in `tests/test_restore_runs.py`.
+**Test:** `test_a_table_of_rows_too_large_to_read_back_keeps_nothing_else_from_being_restored` in `tests/backups/test_restore_runs.py`.
 
 **Cost:** If someone has changed such a table during the restore, nothing notices.

@@ -8,6 +8,6 @@ its earlier batches were missing.
 **Fix:** The numbers first go in with a mark, which the restore takes off once every table has been read back. A producer with that
 mark can neither ask for its number nor send, and no dump passes the number on. Running the restore again frees it, and so does `DROP PRODUCER`.
 
-**Test:** `tests/test_restoring.py`, `test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought`.
+**Test:** `tests/loading/test_restoring.py`, `test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought`.
 
 **Cost:** A producer that starts during a restore is refused, and so is a dump. A restore writes each number twice.

@@ -8,6 +8,6 @@
 
 **Fix:** `OWNS SEQUENCE` can be repeated, and is printed for each.
 
-**Test:** `test_a_column_owns_all_its_sequences_after_a_restore` in `tests/test_definitions.py`.
+**Test:** `test_a_column_owns_all_its_sequences_after_a_restore` in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

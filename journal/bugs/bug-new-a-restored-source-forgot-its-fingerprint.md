@@ -8,6 +8,6 @@
 
 **Fix:** The backup also holds the whole positions, and the restore writes their fingerprints before it adds the sources.
 
-**Test:** `test_a_source_from_a_backup_still_knows_the_log_that_it_read` in `tests/test_postgres_source.py`.
+**Test:** `test_a_source_from_a_backup_still_knows_the_log_that_it_read` in `tests/connectors/test_postgres_source.py`.
 
 **Cost:** One more read in a backup for each partition. Older backups have no fingerprints.

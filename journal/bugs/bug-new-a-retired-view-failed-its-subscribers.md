@@ -8,6 +8,6 @@
 
 **Fix:** If that fails, only the ticks before the switch are fetched.
 
-**Test:** `test_a_retired_view_that_fails_later_ends_no_subscriber` in `tests/test_resuming.py`.
+**Test:** `test_a_retired_view_that_fails_later_ends_no_subscriber` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** A write that follows a draw is not run again.
 
-**Test:** `test_a_scripts_last_write_is_not_run_again_with_a_value_from_before_a_restart` in `tests/test_sequences.py`.
+**Test:** `test_a_scripts_last_write_is_not_run_again_with_a_value_from_before_a_restart` in `tests/schemas/test_sequences.py`.
 
 **Cost:** Its client gets the 40001.

@@ -8,6 +8,6 @@
 
 **Fix:** To ask a retired version for its changes is a conflict. All writes are checked, wherever their table ends up. A rewrite copies the snapshot's rows, and fails if they are not the latest. It first moves the snapshot on, if nothing that was read has changed.
 
-**Test:** `test_a_migration_does_not_carry_its_own_write_over_anothers` in `tests/test_concurrent_migrations.py`, and the three after it.
+**Test:** `test_a_migration_does_not_carry_its_own_write_over_anothers` in `tests/schemas/test_concurrent_migrations.py`, and the three after it.
 
 **Cost:** Only the refusals.

@@ -8,6 +8,6 @@
 
 **Fix:** Rows are carried in portions of about 1 MiB, going by how large the last ones turned out. A portion starts at 16 rows, and grows at most sixteenfold. A rewrite within a transaction does the same.
 
-**Test:** `test_a_wide_column_is_added_to_narrow_rows_within_memory` in `tests/test_statement_memory.py`.
+**Test:** `test_a_wide_column_is_added_to_narrow_rows_within_memory` in `tests/memory/test_statement_memory.py`.
 
 **Cost:** A few more small writes at a rewrite's start. An expression that suddenly makes far larger rows can still make one large portion.

@@ -8,6 +8,6 @@
 
 **Fix:** Any key that is computed, by a conversion, a default or its own expression, is checked, and the statement fails with 23505. We did not try to prove that an expression gives what it gave, since that depends on zones and versions too.
 
-**Test:** `test_a_rewrite_that_makes_generated_keys_equal_is_refused` in `tests/test_altered_rows.py`.
+**Test:** `test_a_rewrite_that_makes_generated_keys_equal_is_refused` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** Writers wait throughout any rewrite of a table whose primary key is generated.

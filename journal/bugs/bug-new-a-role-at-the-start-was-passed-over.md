@@ -6,6 +6,6 @@
 
 **Fix:** Such a connection is refused, unless the role is `none` or its own user.
 
-**Test:** `tests/test_security.py`, `test_a_connection_that_asks_for_a_lesser_role_does_not_keep_its_rights`.
+**Test:** `tests/security/test_security.py`, `test_a_connection_that_asks_for_a_lesser_role_does_not_keep_its_rights`.
 
 **Cost:** Such a client must sign in as the user that it means.

@@ -7,6 +7,6 @@
 
 **Fix:** `NOLOGIN`, and `CREATE ROLE` without `LOGIN`, are refused as not supported.
 
-**Test:** `tests/test_security.py`, `test_a_role_without_login_is_not_given_one`.
+**Test:** `tests/security/test_security.py`, `test_a_role_without_login_is_not_given_one`.
 
 **Cost:** A script with such a `CREATE ROLE` must add `LOGIN`. Roles that were made before can still sign in.

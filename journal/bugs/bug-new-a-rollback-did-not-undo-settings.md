@@ -8,4 +8,4 @@
 **Fix:** It keeps its settings as they were at the transaction's start and at each savepoint. Whenever it is ready for a
 query, it announces those that have changed.
 
-**Test:** `tests/test_postgres.py`, `test_a_rollback_undoes_settings_and_the_client_is_told`
+**Test:** `tests/clients/test_postgres.py`, `test_a_rollback_undoes_settings_and_the_client_is_told`

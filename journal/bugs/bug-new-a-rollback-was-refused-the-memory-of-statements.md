@@ -8,6 +8,6 @@
 
 **Fix:** A rollback's scan has no budget, and its rows are not charged. It holds only a few steps' rows.
 
-**Test:** `test_a_rollback_needs_none_of_the_memory_for_statements` in `tests/test_staged_rollbacks.py`. The test before it no longer excuses a second try.
+**Test:** `test_a_rollback_needs_none_of_the_memory_for_statements` in `tests/memory/test_staged_rollbacks.py`. The test before it no longer excuses a second try.
 
 **Cost:** Statements may find a few megabytes less. A rollback still waits, and is tried again, while a node is so full that all deletes wait.

@@ -8,6 +8,6 @@
 
 **Fix:** It counts the estimate of the replaced rows too.
 
-**Test:** `tests/test_staged_replacements.py`.
+**Test:** `tests/disks/test_staged_replacements.py`.
 
 **Cost:** None measured.

@@ -8,6 +8,6 @@
 
 **Fix:** A sink does not take a table while one above or below it has a sink, in any schema whose `deltrie_sinks` it may read.
 
-**Test:** `test_a_root_and_its_partition_cannot_both_have_a_sink` in `tests/test_postgres_sink.py`.
+**Test:** `test_a_root_and_its_partition_cannot_both_have_a_sink` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** Two such sinks that exist already are left as they are.

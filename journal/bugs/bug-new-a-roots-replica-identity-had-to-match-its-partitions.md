@@ -8,6 +8,6 @@
 
 **Fix:** For a root, only the partitions' identities count.
 
-**Test:** `test_only_the_partitions_replica_identities_count` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_only_the_partitions_replica_identities_count` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** None known.

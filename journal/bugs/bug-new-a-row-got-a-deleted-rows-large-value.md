@@ -8,6 +8,6 @@
 
 **Fix:** A deletion counts as a key's last version. Nothing can be filled from it, so the source reloads.
 
-**Test:** `test_a_row_that_enters_a_filter_does_not_get_a_deleted_rows_large_value` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_a_row_that_enters_a_filter_does_not_get_a_deleted_rows_large_value` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** That reload. `REPLICA IDENTITY FULL` avoids it.

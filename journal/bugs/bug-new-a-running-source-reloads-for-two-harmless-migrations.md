@@ -8,6 +8,6 @@
 
 **Fix:** The source looks for the dead rows of its own tables and labels instead. Starting again for a new column no longer counts as having been away.
 
-**Test:** `test_changes_to_other_things_cost_no_snapshot` in `tests/test_postgres_source_traces.py`.
+**Test:** `test_changes_to_other_things_cost_no_snapshot` in `tests/connectors/test_postgres_source_traces.py`.
 
 **Cost:** That of the linked fix.

@@ -8,6 +8,6 @@
 
 **Fix:** The sample is bounded by what it keeps alive too. That let sorts be sized again, and by all their rows if the first are long.
 
-**Test:** `test_large_rows_are_grouped_and_sorted_by_their_short_columns` in `tests/test_large_rows.py`, and `tests/test_mixed_rows.py`.
+**Test:** `test_large_rows_are_grouped_and_sorted_by_their_short_columns` in `tests/memory/test_large_rows.py`, and `tests/memory/test_mixed_rows.py`.
 
 **Cost:** A sort of long rows that spills writes them once more.

@@ -10,6 +10,6 @@
 
 A batch that was sent again after a swap of tables was refused too, which stopped the client libraries. It is now also compared as a batch of each table that has had the name since the producer's `names_at`. The first try forgot those that were dropped, as a model that tested it from outside showed. The last 100 names of such tables are now logged.
 
-**Test:** `test_a_batch_that_is_sent_again_after_a_swap_is_a_duplicate` in `tests/test_reconnected_names.py`, and `test_a_batch_under_a_used_number_is_not_said_to_be_unapplied` in `tests/test_resuming.py`.
+**Test:** `test_a_batch_that_is_sent_again_after_a_swap_is_a_duplicate` in `tests/subscriptions/test_reconnected_names.py`, and `test_a_batch_under_a_used_number_is_not_said_to_be_unapplied` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** None.

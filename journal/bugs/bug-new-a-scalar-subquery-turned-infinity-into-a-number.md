@@ -6,4 +6,4 @@
 
 **Fix:** Floats pass through that as ordinals.
 
-**Test:** `tests/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its case is `a-subquery-may-give-infinity.slt`.
+**Test:** `tests/queries/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its case is `a-subquery-may-give-infinity.slt`.

@@ -8,6 +8,6 @@
 
 **Fix:** Both ask the session. Our first try still failed for a prepared statement, which kept the position in its plan. Such a statement is now bound for each run. `pg_sequences` still shows only what is committed.
 
-**Test:** `test_a_transaction_reads_the_position_of_its_own_sequence` and `test_lastval_follows_a_setval_of_its_own_sequence` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_transaction_reads_the_position_of_its_own_sequence` and `test_lastval_follows_a_setval_of_its_own_sequence` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** None.

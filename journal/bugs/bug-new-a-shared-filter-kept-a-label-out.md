@@ -8,6 +8,6 @@
 
 **Fix:** A new label rewrites those texts. Comparing them without their labels would have changed the plans of the released version.
 
-**Test:** `test_a_new_label_is_taken_while_views_share_a_join_that_filters_by_the_enum` in `tests/test_altered_rows.py`.
+**Test:** `test_a_new_label_is_taken_while_views_share_a_join_that_filters_by_the_enum` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 A first form forgot the failures as soon as the view was back. One that only just fitted was then built and emptied every two seconds. We also thought of comparing the room with what the view had wanted, but most of a view can be on disk, so that says little.
 
-**Test:** `an_emptied_view_returns_as_soon_as_its_node_has_room_and_one_that_never_fits_is_seldom_tried` in `crates/dataflow/tests/limits.rs`, and `test_a_view_of_one_row_can_be_read_after_a_restart_that_follows_a_large_load` in `tests/test_beyond_memory.py`.
+**Test:** `an_emptied_view_returns_as_soon_as_its_node_has_room_and_one_that_never_fits_is_seldom_tried` in `crates/dataflow/tests/limits.rs`, and `test_a_view_of_one_row_can_be_read_after_a_restart_that_follows_a_large_load` in `tests/memory/test_beyond_memory.py`.
 
 **Cost:** A view that can never fit is tried three more times in its first minutes.

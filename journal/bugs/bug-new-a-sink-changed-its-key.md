@@ -8,6 +8,6 @@
 
 **Fix:** The primary key is noted at creation, or at the first start under this release. A Kafka sink's key and envelope can't be altered.
 
-**Test:** `test_its_key_never_changes` in `tests/test_kafka_sink.py`.
+**Test:** `test_its_key_never_changes` in `tests/connectors/test_kafka_sink.py`.
 
 **Cost:** None.

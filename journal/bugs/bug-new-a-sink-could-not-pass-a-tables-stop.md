@@ -10,6 +10,6 @@
 
 Two other ends of a Kafka sink remain by design. Past its quota its backlog is gone, and after an upgrade that stops all nodes so are the results that it would have to retract. It could rebuild them only from its topic, which may have lost them to retention.
 
-**Test:** `test_one_that_merges_gets_the_difference_when_a_reload_brings_a_stopped_table_back` in `tests/test_kafka_sink.py`.
+**Test:** `test_one_that_merges_gets_the_difference_when_a_reload_brings_a_stopped_table_back` in `tests/connectors/test_kafka_sink.py`.
 
 **Cost:** None known.

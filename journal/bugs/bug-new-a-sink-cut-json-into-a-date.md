@@ -10,6 +10,6 @@
 
 A like lead, that a Kafka source cuts an Avro timestamp into a `DATE`, did not repeat. Each unit was rejected, in and out of Debezium's envelope.
 
-**Test:** `test_so_may_a_value_of_another_type_that_is_read_as_a_time` in `tests/test_postgres_sink.py`, and `test_an_avro_timestamp_fits_a_date_only_at_midnight` in `tests/test_kafka_decoding.py`.
+**Test:** `test_so_may_a_value_of_another_type_that_is_read_as_a_time` in `tests/connectors/test_postgres_sink.py`, and `test_an_avro_timestamp_fits_a_date_only_at_midnight` in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** A round trip for each batch of such a column, which was not timed.

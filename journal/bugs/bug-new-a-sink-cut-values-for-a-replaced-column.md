@@ -8,6 +8,6 @@
 
 **Fix:** The statement that records the sink's time also requires the same columns. It runs last in each transaction, when the sink's lock keeps them from changing.
 
-**Test:** `test_a_column_that_is_replaced_by_one_that_cuts_gets_no_value` in `tests/test_postgres_sink.py`.
+**Test:** `test_a_column_that_is_replaced_by_one_that_cuts_gets_no_value` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** A look at `pg_attribute` in that statement, which was not timed. After any change to the table's columns the sink shows an error for a moment, and connects again.

@@ -16,7 +16,7 @@ The first try stopped a `MACADDR` for a `macaddr8`, which keeps it but can't giv
 
 A model that attacked the fix found that the check also cast a NULL for each retracted row, which a `NOT NULL` domain refuses. That was so before, for fewer pairs. NULLs are left out now.
 
-**Test:** `test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all` in `tests/test_postgres_sink.py`, and the one after it.
+**Test:** `test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all` in `tests/connectors/test_postgres_sink.py`, and the one after it.
 
 **Cost:** One more query a batch for each column of an unknown pair, which was not timed. A text for a composite type is held up if PostgreSQL spells it anew, as `1.5` becomes `1.50`. So is one for a user's range type.
 Of about 190 pairs that the attacker tried, three more are held up though they lose nothing: a `NUMRANGE` for a range of floats, a `BIGINT` for an `ean13` and a `FLOAT8` for a `cube`. A view that casts the last two to text avoids that.

@@ -8,6 +8,6 @@
 
 **Fix:** Before each commit the sink looks itself up in a confirmed catalog.
 
-**Test:** `test_nothing_is_delivered_that_was_written_after_it_was_dropped_or_paused` in `tests/test_postgres_sink.py`.
+**Test:** `test_nothing_is_delivered_that_was_written_after_it_was_dropped_or_paused` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** Up to one round trip to the coordinator for each commit.

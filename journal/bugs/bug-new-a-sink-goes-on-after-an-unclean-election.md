@@ -12,6 +12,6 @@ Comparing offsets alone would miss a partition that others have filled again. A 
 
 The first try checked the progress topic's offsets only after a commit's last message. It refused every transaction of several times, which eight existing tests showed.
 
-**Test:** `tests/test_kafka_sink_elections.py`. No test cuts off only the mark of a commit.
+**Test:** `tests/connectors/test_kafka_sink_elections.py`. No test cuts off only the mark of a commit.
 
 **Cost:** Two more round trips for each commit, and about 15 bytes for each partition in its progress message. A change of leader aborts the open transaction, even a long snapshot. A partition without a leader holds the sink up, though it has nothing new for it. None of this was timed.

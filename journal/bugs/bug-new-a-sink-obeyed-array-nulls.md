@@ -8,6 +8,6 @@
 
 **Fix:** It is.
 
-**Test:** `test_nulls_are_delivered_whatever_the_server_and_its_domains_say_of_them` in `tests/test_postgres_sink.py`.
+**Test:** `test_nulls_are_delivered_whatever_the_server_and_its_domains_say_of_them` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Each commit also records the sum of the rows' hashes, which PostgreSQL computes. Numbers and timestamps are hashed so that a wider type changes nothing. If the table has more rows than were written, the sink waits, since they may be someone's only copy.
 
-**Test:** `test_it_is_filled_again_if_a_rewrite_has_changed_its_values_and_only_then` in `tests/test_postgres_sink.py`.
+**Test:** `test_it_is_filled_again_if_a_rewrite_has_changed_its_values_and_only_then` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** PostgreSQL hashes each change, and reads a snapshot once more. That was not timed. Another change of type that alters how values are printed has the table filled again.

@@ -10,6 +10,6 @@ An update of only one changes too many rows, which was already noticed.
 **Fix:** Before it applies several updates, the sink asks PostgreSQL whether two have one key. If so it fills the table again, as it does for a wrong count.
 To match keys by their text as well would not do: `1` and `01` have the same text in an `integer`.
 
-**Test:** `test_rows_whose_keys_are_equal_only_there_do_not_overwrite_each_other` in `tests/test_postgres_sink.py`.
+**Test:** `test_rows_whose_keys_are_equal_only_there_do_not_overwrite_each_other` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** PostgreSQL groups each time's updates by key, in a round trip that was made anyway. That was not timed.

@@ -11,6 +11,6 @@
 **Still open:** A backend that freezes within a transaction keeps its locks, and can't be ended by another, so no writer could go on. One that freezes within a statement also looks as if it were at work.
 The sink then shows as `stalled`. It does so too if a proxy goes silent in the middle of a `COPY`, or of the statements with which a sink connects.
 
-**Test:** `tests/test_sink_silence.py`. What is open is in `tests/known_bugs/test_frozen_backend.py`.
+**Test:** `tests/connectors/test_sink_silence.py`. What is open is in `tests/known_bugs/test_frozen_backend.py`.
 
 **Cost:** A short connection for every 30 s that a statement takes.

@@ -11,6 +11,6 @@ A model that attacked this lost a row on PostgreSQL 14, where an update that mov
 
 The leave to replace is now always noted, and restarts the sink. Otherwise a running one would keep it until it next connects, and might then delete rows that nobody had meant. The sink compares the table's checksum, and if that differs it forgets its time there. So a snapshot that fails can be tried again, though the leave is used up.
 
-**Test:** `test_a_key_that_acts_on_one_kind_of_change_does_not_hold_up_the_other`, `test_leave_to_replace_holds_for_the_sinks_own_table` and the next, in `tests/test_postgres_sink.py`.
+**Test:** `test_a_key_that_acts_on_one_kind_of_change_does_not_hold_up_the_other`, `test_leave_to_replace_holds_for_the_sinks_own_table` and the next, in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** `replace = true` scans the sink's table.

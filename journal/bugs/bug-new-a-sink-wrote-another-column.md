@@ -8,6 +8,6 @@
 
 **Fix:** A sink counts as a reader of its view, and finds a view's columns by name. A backup writes the ids that the restore will give. In the first backups, a column that stands further right than its id allows is taken for gone.
 
-**Test:** `test_a_view_with_a_sink_keeps_its_columns_in_their_places` in `tests/test_postgres_sink.py`. The test after it has the backup.
+**Test:** `test_a_view_with_a_sink_keeps_its_columns_in_their_places` in `tests/connectors/test_postgres_sink.py`. The test after it has the backup.
 
 **Cost:** Such a replacement is refused until the sink is dropped.

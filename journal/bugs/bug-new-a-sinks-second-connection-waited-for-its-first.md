@@ -8,6 +8,6 @@
 
 **Fix:** It gets only the settings.
 
-**Test:** `tests/test_sink_locks.py`.
+**Test:** `tests/connectors/test_sink_locks.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** It is refused while the table has rows and such a foreign key.
 
-**Test:** `test_it_does_not_fill_its_table_again_if_that_would_empty_another` in `tests/test_postgres_sink.py`.
+**Test:** `test_it_does_not_fill_its_table_again_if_that_would_empty_another` in `tests/connectors/test_postgres_sink.py`.
 
 **Cost:** Such a sink waits for its owner. To write only the difference would spare that.

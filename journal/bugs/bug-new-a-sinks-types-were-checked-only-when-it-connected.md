@@ -8,6 +8,6 @@
 
 **Fix:** A running sink checks values, and not types. Where a column could round, PostgreSQL casts each value there and back, and the sink waits with an error at the first that differs. That needs no exemption. `CREATE SINK` still goes by types.
 
-**Test:** `test_a_value_that_has_gained_precision_here_is_not_rounded_there` in `tests/test_postgres_sink.py`, and the test before it.
+**Test:** `test_a_value_that_has_gained_precision_here_is_not_rounded_there` in `tests/connectors/test_postgres_sink.py`, and the test before it.
 
 **Cost:** The values of such a column are sent twice, with one more round trip for each batch. That was not timed.

@@ -11,4 +11,4 @@ Here they don't, so each election needs the slow node's vote. The logs show that
 
 **Cost:** A round of pings before such a handover.
 
-**Test:** `tests/test_slow_bridge.py`.
+**Test:** `tests/failures/test_slow_bridge.py`.

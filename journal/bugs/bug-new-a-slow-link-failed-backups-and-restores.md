@@ -8,6 +8,6 @@
 
 **Fix:** A transfer to or from S3 has 20 minutes. A load or a restore gives a ping the 60 s that a batch has. It still leaves a node as soon as the cluster evicts that.
 
-**Test:** `tests/test_slow_transfers.py`.
+**Test:** `tests/backups/test_slow_transfers.py`.
 
 **Cost:** A transfer that hangs is noticed that much later. A backup still needs 56 kbit/s a worker, and a restore with all eight streams about 2.3 Mbit/s; both are computed, not measured.

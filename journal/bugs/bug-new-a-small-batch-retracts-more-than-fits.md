@@ -12,7 +12,7 @@ We thought of sending the retractions to disk instead. But a tick is one record 
 
 At first such a write was always staged, which takes its whole table. A model that attacked the fix showed that two commits of different keys then deadlocked. It now goes in one tick, as before, if another transaction has locked some keys.
 
-**Test:** `test_small_batches_replace_large_rows_within_memory` and `test_writes_that_replace_large_rows_wait_only_for_their_own_keys` in `tests/test_large_rows.py`.
+**Test:** `test_small_batches_replace_large_rows_within_memory` and `test_writes_that_replace_large_rows_wait_only_for_their_own_keys` in `tests/memory/test_large_rows.py`.
 
 **Cost:** A write to such a table first asks the workers, which was not timed. The table's other writers wait for a staged one.
 

@@ -7,4 +7,4 @@ and twice an index of 5 MiB was emptied. At 384 MiB writes were refused with no 
 
 **Fix:** [Journal 631](../631-what-fills-a-small-node.md) unmaps those pages, and was written for another bug. The same seed then had no refusal. Other changes came between the two runs, so it is not proven that this one did it.
 
-**Test:** `test_a_small_busy_node_refuses_no_write_while_its_disk_has_room`, in `tests/test_faults_everything.py`. It met a refusal within 45 s at 2cb1902.
+**Test:** `test_a_small_busy_node_refuses_no_write_while_its_disk_has_room`, in `tests/faults/test_faults_everything.py`. It met a refusal within 45 s at 2cb1902.

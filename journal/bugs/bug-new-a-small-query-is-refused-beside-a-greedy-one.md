@@ -9,4 +9,4 @@ that holds most. Only work that keeps under 128 KiB, and whose polls are short, 
 **Fix:** A reservation of up to a 24th of `--memory` is judged by what the other such ones hold, and not by all. They have a twelfth beyond the pool's share.
 So nobody has to wait. A query that is larger than that can still be refused beside a greedy one.
 
-**Test:** `test_a_modest_query_is_answered_while_a_greedy_one_reaches_the_limit` in `tests/test_statement_memory.py`.
+**Test:** `test_a_modest_query_is_answered_while_a_greedy_one_reaches_the_limit` in `tests/memory/test_statement_memory.py`.

@@ -9,6 +9,6 @@
 **Fix:** Both sources convert within a budget. A sixteenth of the node's memory and four times the text are theirs whatever queries do, and the rest is charged as a query's is.
 A Kafka source halves its messages until they fit. At one row that does not, a source shows the error and tries again. It never rejects that row, since the outcome depends on the load.
 
-**Test:** `test_a_source_waits_at_a_document_that_would_fill_its_node` in `tests/test_postgres_source_limits.py` and in `tests/test_kafka_topics.py`, and the test before the latter.
+**Test:** `test_a_source_waits_at_a_document_that_would_fill_its_node` in `tests/connectors/test_postgres_source_limits.py` and in `tests/connectors/test_kafka_topics.py`, and the test before the latter.
 
 **Cost:** Such a row holds its source up until the node has more memory, or a PostgreSQL source is reloaded without it.

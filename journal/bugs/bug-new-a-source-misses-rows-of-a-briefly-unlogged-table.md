@@ -12,6 +12,6 @@ A table whose rows are always short has no TOAST table, and we found nothing els
 which copies the whole publication at each `TRUNCATE`. To excuse a new file by a `TRUNCATE` in the log is not enough, since a bulk load often begins with one. A reload
 of one table would make this cheap.
 
-**Test:** `tests/test_postgres_source.py`, `test_a_table_may_change_while_it_is_briefly_unlogged`.
+**Test:** `tests/connectors/test_postgres_source.py`, `test_a_table_may_change_while_it_is_briefly_unlogged`.
 
 **Cost:** With such a publication, any other rewrite that replaces the TOAST table reloads the source too, and so do `TRUNCATE` and `VACUUM FULL` of a table that has none.

@@ -8,6 +8,6 @@
 
 **Fix:** A comparison first waits until `pg_current_snapshot()` shows every transaction that has been received. One that has only DDL is not in our log, and counts from when the upstream's own readers see it. As a synchronous standby the source would wait for a commit that waits for the source, so it does not connect while the setting includes it.
 
-**Test:** The last two tests of `tests/test_postgres_source_limits.py`.
+**Test:** The last two tests of `tests/connectors/test_postgres_source_limits.py`.
 
 **Cost:** The source lags while a commit waits, and shows an error after 30 s. Whoever has `*` must name the standbys.

@@ -8,6 +8,6 @@
 
 **Fix:** They have their old meaning again, and the new one has a field of its own.
 
-**Test:** `test_a_domain_is_noted_as_the_last_release_would_so_that_an_upgrade_can_be_called_off` in `tests/test_postgres_source_ddl.py`. The finder's case, with the real release, passed too.
+**Test:** `test_a_domain_is_noted_as_the_last_release_would_so_that_an_upgrade_can_be_called_off` in `tests/connectors/test_postgres_source_ddl.py`. The finder's case, with the real release, passed too.
 
 **Cost:** None.

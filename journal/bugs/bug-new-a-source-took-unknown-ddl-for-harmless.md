@@ -21,7 +21,7 @@ A row's `xmin` shows what was undone, but that of `pg_class` also changes with e
 
 Reading `pg_locks` or transactions' status gives no order of commits, so [some cases needed other traces](bug-new-some-changes-upstream-leave-no-trace.md).
 
-**Test:** `tests/test_postgres_source_ddl.py`, from `test_a_column_that_was_added_twice_has_only_its_own_values` on. `test_everyday_changes_cost_no_snapshot` has the other side. `tests/test_random_upstream.py` draws random histories. These runs were of its first test, in which no node fails:
+**Test:** `tests/connectors/test_postgres_source_ddl.py`, from `test_a_column_that_was_added_twice_has_only_its_own_values` on. `test_everyday_changes_cost_no_snapshot` has the other side. `tests/connectors/test_random_upstream.py` draws random histories. These runs were of its first test, in which no node fails:
 
 | Build | PostgreSQL | Seeds | Failed |
 | --- | --- | --- | --- |

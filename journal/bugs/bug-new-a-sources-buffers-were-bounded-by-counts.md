@@ -8,6 +8,6 @@
 
 **Fix:** There is one queue, of at most 1/128 of the memory and 32 MiB, or one larger message (`source/events.rs`). Unchanged values are looked up and filled in slices of a part's size, which are staged (`source/gaps.rs`).
 
-**Test:** The first two tests of `tests/test_postgres_source_limits.py`.
+**Test:** The first two tests of `tests/connectors/test_postgres_source_limits.py`.
 
 **Cost:** A lookup starts with eight keys and grows eightfold, so a write with many such values takes a few more scans. That was not measured.

@@ -8,6 +8,6 @@
 
 **Fix:** `CREATE SOURCE` notes its zone, and each table is made in that.
 
-**Test:** `test_rows_expire_in_the_zone_of_the_sources_creator` in `tests/test_postgres_source_ddl.py`.
+**Test:** `test_rows_expire_in_the_zone_of_the_sources_creator` in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** A source that exists stays in UTC, since its creator's zone was not kept.

@@ -8,6 +8,6 @@
 
 **Fix:** The setting is passed on. Sources that exist, or come out of a backup, keep their constraints.
 
-**Test:** `test_a_sources_table_is_held_to_the_same` in `tests/test_unenforced_constraints.py`.
+**Test:** `test_a_sources_table_is_held_to_the_same` in `tests/schemas/test_unenforced_constraints.py`.
 
 **Cost:** Such a statement now needs `NOT ENFORCED` or the setting, as `CREATE TABLE` does.

@@ -8,6 +8,6 @@
 
 **Fix:** The query follows a type to its end. An enum in another order is made again if nothing uses it, and otherwise stops its tables. A new `citext` key is looked up first, and a clash stops the table. Making such a key text would have kept both rows, but every search for an address would then be wrong.
 
-**Test:** From `test_an_enum_in_another_order_stops_its_table_until_that_is_made_again` to `test_citext_keys_that_differ_only_upstream_stop_their_table`, in `tests/test_postgres_source_ddl.py`.
+**Test:** From `test_an_enum_in_another_order_stops_its_table_until_that_is_made_again` to `test_citext_keys_that_differ_only_upstream_stop_their_table`, in `tests/connectors/test_postgres_source_ddl.py`.
 
 **Cost:** Inserts into a table with a `citext` key hold the source to one write a tick. Tables that exist keep their text columns until they are made again.

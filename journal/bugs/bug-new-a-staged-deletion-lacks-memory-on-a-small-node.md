@@ -9,4 +9,4 @@ a write of 3 MiB". The `DELETE` itself sometimes gets SQLSTATE 53200 there. At 5
 **Fix:** [Journal 631](../631-what-fills-a-small-node.md) mends those three. From 320 MiB on, which is the least that the manual allows, it has not been seen again. At 256 MiB one deletion of three still got 53200, and was rolled back in 1.7 s.
 A rollback that was later refused memory there had [another cause](bug-new-a-rollback-was-refused-the-memory-of-statements.md).
 
-**Test:** `tests/test_staged_rollbacks.py`.
+**Test:** `tests/memory/test_staged_rollbacks.py`.

@@ -12,7 +12,7 @@ To let a rollback free room as it goes, spines would have to merge times that ar
 That bound only the staged write itself. When a producer filled the disks while a `DELETE` of 96 MB was open, its rollback had not ended after 90 s.
 So each node now also counts what its log has taken for claimed tables, and all inserts must leave that much (`node::replicas::undo`). This holds too if the rows are spread unevenly, which was not tried.
 
-**Test:** `tests/test_full_staging.py`
+**Test:** `tests/disks/test_full_staging.py`
 
 **Cost:** A staged write can take a little under half of the free room, and not all. Other inserts are refused that much sooner while it is open. Its rollback counts too, until that has ended.
 

@@ -10,6 +10,6 @@
 
 We did not excuse blames that several nodes make at one moment, since a view that really never ends a step does just that.
 
-**Test:** `test_a_view_in_which_a_worker_is_twice_kept_from_running_is_not_set_aside` in `tests/test_catalog.py` stops the one thread of a real node, and failed at dc1b34fc. The watchdog's own tests have a step that does compute. The simulation's stalls last up to 20 s again.
+**Test:** `test_a_view_in_which_a_worker_is_twice_kept_from_running_is_not_set_aside` in `tests/schemas/test_catalog.py` stops the one thread of a real node, and failed at dc1b34fc. The watchdog's own tests have a step that does compute. The simulation's stalls last up to 20 s again.
 
 **Cost:** On a machine that gives an endless step a third of a core, its view is blamed after 30 s, and not 10. Time that the kernel charges to the thread still counts, as when a hypervisor does not report what it takes. Outside Linux the clock is that of the whole process.

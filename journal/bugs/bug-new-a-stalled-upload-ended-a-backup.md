@@ -8,6 +8,6 @@
 
 **Fix:** The file is sent again, up to six times.
 
-**Test:** `tests/test_s3_answers.py`, against a stand-in.
+**Test:** `tests/backups/test_s3_answers.py`, against a stand-in.
 
 **Cost:** The library gives S3's code only in an error's text.

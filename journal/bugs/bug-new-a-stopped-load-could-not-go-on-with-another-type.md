@@ -10,6 +10,6 @@
 
 A load that was killed records no stop, and the number of its batches does not give that of its rows. So the cluster now keeps the definition that a load uses. The next run makes the saved batches by that one, the cluster compares them, and the run records a stop. We also weighed recording each batch's size, which takes a tick for every batch, and would skip rows without comparing them.
 
-**Test:** `test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type` and the next in `tests/test_loading_again.py`, and `tests/test_killed_loads.py`.
+**Test:** `test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type` and the next in `tests/loading/test_loading_again.py`, and `tests/loading/test_killed_loads.py`.
 
 **Cost:** The rows that are in are read once more at a stop, and once more by the next run. Each definition that is loaded into takes a producer for every seven bytes. A killed load is still refused, with advice, if a4d8d79 began it, if a type that it used has been dropped, or if its definition is over 112 KiB.

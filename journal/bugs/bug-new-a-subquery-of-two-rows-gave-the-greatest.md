@@ -6,6 +6,6 @@
 
 **Fix:** A copy of the subquery counts its rows, and more than one is an error for the row that asks.
 
-**Test:** `tests/test_catalog_queries.py`, `test_a_subquery_that_stands_for_one_value_may_not_have_two_rows`.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_a_subquery_that_stands_for_one_value_may_not_have_two_rows`.
 
 **Cost:** Such a subquery runs twice, and counts twice towards the size of the plan.

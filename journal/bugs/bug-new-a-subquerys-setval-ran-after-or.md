@@ -8,7 +8,7 @@
 
 **Fix:** A subquery that sets a sequence gets the exact guard. Beside a volatile condition there is none, and it is refused. Of 36 forms run beside PostgreSQL, the rest agree or are refused.
 
-**Test:** `test_a_subquery_sets_a_sequence_only_if_an_earlier_operand_leaves_the_answer_open` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_subquery_sets_a_sequence_only_if_an_earlier_operand_leaves_the_answer_open` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** That refusal.
 

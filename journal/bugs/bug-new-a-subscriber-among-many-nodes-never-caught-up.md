@@ -10,6 +10,6 @@ What changed meanwhile then did not fit either. On one machine with 40 nodes, a 
 **Fix:** Above sixteen members, such a subscriber polls for stretches of ticks, through the relays (`read::stretches`). A stretch that does not fit is followed by a quarter of it, and one that fits by twice as much.
 The same subscriber's node now opened 5. A single tick that fits no poll is still fetched from every owner, and so are the net changes of a subscriber that merges.
 
-**Test:** `tests/test_lagging_subscribers.py`. It shows the path. The lag without end needs hundreds of machines, so it was neither reproduced nor seen to be gone.
+**Test:** `tests/subscriptions/test_lagging_subscribers.py`. It shows the path. The lag without end needs hundreds of machines, so it was neither reproduced nor seen to be gone.
 
 **Cost:** About every third poll of a catch-up does not fit, and is wasted.

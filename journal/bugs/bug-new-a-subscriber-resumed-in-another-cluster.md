@@ -22,6 +22,6 @@ A cluster takes even times with its first backup, and a restore gives its cluste
 
 **With only a time the bug is still open** between unrelated clusters, between two copies, and for a copy that was made from a dump. Any reader can make a dump, and that should not slow the cluster.
 
-**Test:** `test_an_origin_in_another_cluster_is_refused` in `tests/test_resuming.py`, and `tests/test_restored_copies.py`. `tests/known_bugs/test_resuming_elsewhere.py` has the rest.
+**Test:** `test_an_origin_in_another_cluster_is_refused` in `tests/subscriptions/test_resuming.py`, and `tests/backups/test_restored_copies.py`. `tests/known_bugs/test_resuming_elsewhere.py` has the rest.
 
 **Cost:** A cluster that has been backed up or restored has at most 500 ticks a second, and not 1,000. That limits a lone client which waits for each write, and which [made 520 to 571](../780-what-did-the-fixes-cost.md). On a machine too busy to reach that limit, it made 135, 160 and 114 after a backup, and 125, 144 and 131 without. Its times can be 2 ms ahead of the clocks.

@@ -10,6 +10,6 @@
 
 We considered refusing every resumption whose text has ever had another meaning. That would refuse for as long as the old relation is kept, and miss one that has been dropped.
 
-**Test:** `test_a_subscriber_is_given_no_time_at_which_its_names_mean_something_else`, the two after it, and `test_the_python_client_outlives_its_node_after_renames` in `tests/test_resuming.py`.
+**Test:** `test_a_subscriber_is_given_no_time_at_which_its_names_mean_something_else`, the two after it, and `test_the_python_client_outlives_its_node_after_renames` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** A swap sends its subscribers back to a snapshot. A relation's new name no longer reads times before its rename. The log is a new kind of entry, kept only from the cluster's second version.

@@ -8,7 +8,7 @@
 
 **Fix:** The query is then bound by its first names, with the later columns.
 
-**Test:** `tests/test_resuming_renamed.py`.
+**Test:** `tests/subscriptions/test_resuming_renamed.py`.
 
 **Cost:** It must start again from a snapshot, or name its columns.
 

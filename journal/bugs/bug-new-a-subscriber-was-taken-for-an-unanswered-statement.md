@@ -8,6 +8,6 @@
 
 **Fix:** A subscription's next time is a part of the same request, and a fetch from an answer that has begun is paced by its client.
 
-**Test:** `test_subscribers_to_a_trailing_view_outlast_a_short_failure`, in `tests/test_deadlines.py`.
+**Test:** `test_subscribers_to_a_trailing_view_outlast_a_short_failure`, in `tests/transactions/test_deadlines.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Both ports use `session::subscription`. The node reports each version before it reads that, and its rights are needed until its last row has been given. We first meant to look the version up by each change's time, but rows can wait in a buffer until their version has left the catalog.
 
-**Test:** `tests/test_subscription_rights.py`.
+**Test:** `tests/security/test_subscription_rights.py`.
 
 **Cost:** A subscriber that lags may be refused for a version slightly before it reaches that.

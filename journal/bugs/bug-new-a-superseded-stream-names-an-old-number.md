@@ -10,7 +10,7 @@ after its producer or its table had been dropped.
 **Fix:** Each of these answers waits for the cluster's committed time, as a read does, and is given only if the node has seen no other claim by then
 (`Producer::confirm`). Otherwise the stream ends with `ABORTED` or `UNAVAILABLE`.
 
-**Test:** `tests/test_stale_answers.py`, which cuts a node off and asks it for each answer. The seed is in `crates/simulation/tests/seeds.rs`.
+**Test:** `tests/failures/test_stale_answers.py`, which cuts a node off and asks it for each answer. The seed is in `crates/simulation/tests/seeds.rs`.
 
 **Cost:** A duplicate or a refused batch costs a read index, and is not answered while the cluster is down. The duplicates of a stream wait for
 theirs together: a new stream had 1,000 of them answered in under 0.1 s, before and after. New batches cost nothing more.

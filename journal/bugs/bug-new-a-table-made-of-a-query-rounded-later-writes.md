@@ -8,6 +8,6 @@
 
 **Fix:** Such a column is a plain `NUMERIC`, as in PostgreSQL.
 
-**Test:** `test_a_table_made_of_a_query_does_not_round_what_is_written_later` in `tests/test_altered_rows.py`.
+**Test:** `test_a_table_made_of_a_query_does_not_round_what_is_written_later` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** A `NUMERIC` is slower than a `DECIMAL(p, s)`; that was not measured here. Tables that exist keep their types.

@@ -8,6 +8,6 @@
 
 **Fix:** It looks only among relations.
 
-**Test:** `test_a_table_can_be_loaded_though_a_schema_has_its_name` in `tests/test_files.py`.
+**Test:** `test_a_table_can_be_loaded_though_a_schema_has_its_name` in `tests/loading/test_files.py`.
 
 **Cost:** None.

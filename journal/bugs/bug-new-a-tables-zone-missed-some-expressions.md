@@ -8,6 +8,6 @@
 
 **Fix:** Planning and the choice of the zone share one walk (`catalog/create/expressions.rs`), which says which parts depend on the zone. `ALTER` compares those before and after. A domain's literals are saved with their offsets. A materialized view of a plain view always keeps its creator's zone.
 
-**Test:** `test_local_times_do_not_expire_early` in `tests/test_definitions.py`, and the three tests before it.
+**Test:** `test_local_times_do_not_expire_early` in `tests/schemas/test_definitions.py`, and the three tests before it.
 
 **Cost:** An `ALTER` that needs another zone than the table's generated columns have is now refused. Tables that exist keep their zone, even if it was chosen wrongly.

@@ -9,6 +9,6 @@
 **Fix:** Once the node is lost there is no room to find, so inserts stop earlier. In a cluster of three or more nodes that has a view or an index, each node keeps room for what it would inherit and could not hold in memory.
 It takes its neighbours to own as much as it does. Views stop being saved that much earlier too, so they never take room from inserts. Another program can still take this room.
 
-**Test:** `tests/test_full_takeover.py`.
+**Test:** `tests/disks/test_full_takeover.py`.
 
 **Cost:** A cluster whose rows exceed its memory holds less. With three nodes, each keeps free about half of what it owns, and with more heirs less. One that fits well within its memory keeps nothing more.

@@ -8,6 +8,6 @@
 
 **Fix:** It finds nothing temporary. Flight has no sessions, so it has no use for any.
 
-**Test:** `test_a_temporary_table_is_closed_to_other_sessions` in `tests/test_ways_past_rights.py`.
+**Test:** `test_a_temporary_table_is_closed_to_other_sessions` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** None.

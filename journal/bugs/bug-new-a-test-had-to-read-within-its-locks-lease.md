@@ -2,7 +2,7 @@
 
 **Found by:** a run of all tests on a machine with six times as much work as cores.
 
-**Showed as:** `tests/test_reads_beside_writes.py` failed, as a transaction lost its lock three times.
+**Showed as:** `tests/queries/test_reads_beside_writes.py` failed, as a transaction lost its lock three times.
 
 **Cause:** The test was wrong. A lock on a table lasts 20 s, as documented, and the transaction has large deletes and 16 queries. In a debug build, with twice as much work as cores, the longest took 17.2 s, of which the queries took 9.4.
 

@@ -8,6 +8,6 @@
 
 **Fix:** The test sends the batch once more after just that error. It must still be refused for the disk.
 
-**Test:** The same, in `tests/test_limits.py`. The eviction was not seen again. A model that did not write the change read it against the guarantees, and found it as strict.
+**Test:** The same, in `tests/memory/test_limits.py`. The eviction was not seen again. A model that did not write the change read it against the guarantees, and found it as strict.
 
 **Cost:** None.

@@ -11,4 +11,4 @@ The test reads from the victim's log whether shards were moving in the last gene
 its eviction. If one came too late it brings about another, and it fails
 unless each of its six faults has met one.
 
-**Test:** that test, in `tests/test_faults_resizing.py`.
+**Test:** that test, in `tests/faults/test_faults_resizing.py`.

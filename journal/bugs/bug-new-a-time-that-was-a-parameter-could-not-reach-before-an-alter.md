@@ -8,6 +8,6 @@
 
 **Fix:** A portal is described by its time. A driver that asks only about the statement, as asyncpg does, still needs a literal, and so does a table's former name.
 
-**Test:** `tests/test_resuming_before_alters.py`.
+**Test:** `tests/subscriptions/test_resuming_before_alters.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Each asks before it begins.
 
-**Test:** `test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** None.

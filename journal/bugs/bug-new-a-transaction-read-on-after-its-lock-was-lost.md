@@ -8,6 +8,6 @@
 
 **Fix:** `Transaction::source` checks it after the time is taken, whenever it lays writes over a time that can move.
 
-**Test:** `test_a_transaction_that_has_lost_its_lock_does_not_read_its_writes_over_later_ones` in `tests/test_isolation.py`.
+**Test:** `test_a_transaction_that_has_lost_its_lock_does_not_read_its_writes_over_later_ones` in `tests/transactions/test_isolation.py`.
 
 **Cost:** Such a read gets SQLSTATE 40001, even if the transaction would have been rolled back anyway.

@@ -8,6 +8,6 @@
 
 **Fix:** Each step keeps what it first named (`catalog/deferred/granted.rs`), and gets SQLSTATE 40001 if that differs. `ALL TABLES` just leaves newcomers alone, so that it does not conflict with every `CREATE`.
 
-**Test:** `tests/test_deferred_grants.py`.
+**Test:** `tests/security/test_deferred_grants.py`.
 
 **Cost:** Such a transaction must be run again.

@@ -8,6 +8,6 @@
 
 **Fix:** A grant or a new password fails with SQLSTATE 40001 if the user's salted verifier has changed meanwhile. A revocation or a drop goes by the name, so that no user can hold it up. Our first try also compared with the snapshot's older catalog, and refused needlessly.
 
-**Test:** `test_a_grant_does_not_fall_on_a_new_user_of_the_same_name` in `tests/test_deferred_grants.py`.
+**Test:** `test_a_grant_does_not_fall_on_a_new_user_of_the_same_name` in `tests/security/test_deferred_grants.py`.
 
 **Cost:** Such a transaction also fails if that user has only changed their password.

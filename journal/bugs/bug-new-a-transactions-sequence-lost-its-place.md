@@ -8,6 +8,6 @@
 
 **Fix:** A copy belongs to the statement that created or restarted its sequence. One that is only altered stays shared, and is drawn from by the new definition. A sequence records `is_called`. That no sequence has been restarted since it was drawn from is a condition of the commit.
 
-**Test:** `test_a_transactions_own_sequence_keeps_its_place` in `tests/test_sequences.py`, and the three after it.
+**Test:** `test_a_transactions_own_sequence_keeps_its_place` in `tests/schemas/test_sequences.py`, and the three after it.
 
 **Cost:** A sequence's entry has one more optional field. Each draw after an uncommitted change of step or bounds takes a tick, and is refused if the direction was reversed.

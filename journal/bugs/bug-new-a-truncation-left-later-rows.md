@@ -8,6 +8,6 @@
 
 **Fix:** The commit fails with 40001 if the table has changed. To fail at the statement was tried first, but refused a `TRUNCATE` that is rolled back to a savepoint.
 
-**Test:** `test_a_truncation_leaves_no_row_that_is_later_than_its_snapshot` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_a_truncation_leaves_no_row_that_is_later_than_its_snapshot` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** PostgreSQL removes those rows and commits.

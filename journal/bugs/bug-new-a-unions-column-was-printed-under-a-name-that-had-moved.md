@@ -8,6 +8,6 @@
 
 **Fix:** All three use the proof's (`catalog/labels.rs`).
 
-**Test:** `test_a_union_keeps_a_column_whose_name_has_gone_to_another` in `tests/test_definitions.py`.
+**Test:** `test_a_union_keeps_a_column_whose_name_has_gone_to_another` in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

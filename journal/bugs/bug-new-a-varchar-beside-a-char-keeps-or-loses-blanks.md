@@ -13,7 +13,7 @@ A parameter has the type of text that the client declares, and a `CHAR` loses it
 
 **Test:** `crates/sql/tests/sql/answers/blanks.txt`, which PostgreSQL 15 answered. In `values.rs`,
 `a_char_does_not_meet_a_parameter_that_ends_in_a_blank` and `a_row_that_is_written_has_the_types_of_text_of_its_table`.
-In `tests/test_types.py`, `test_blanks_count_by_the_type_of_text_that_a_parameter_is_declared_to_be`.
+In `tests/queries/test_types.py`, `test_blanks_count_by_the_type_of_text_that_a_parameter_is_declared_to_be`.
 
 **Cost:** `coalesce(c, v)` is shown without its last blanks, as any `CHAR(n)` is. Views that mix or cast the types are planned differently
 (protocol 5), and are computed again after an upgrade.

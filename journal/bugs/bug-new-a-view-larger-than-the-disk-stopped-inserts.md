@@ -7,6 +7,6 @@
 
 **Fix:** Saved views are only a cache. When a disk is short, checkpoints hold only the tables.
 
-**Test:** `tests/test_checkpoints.py`, `test_a_view_that_outgrows_a_disk_stops_no_writes_and_no_moves`.
+**Test:** `tests/disks/test_checkpoints.py`, `test_a_view_that_outgrows_a_disk_stops_no_writes_and_no_moves`.
 
 **Cost:** Views are then computed from the tables after a failure.

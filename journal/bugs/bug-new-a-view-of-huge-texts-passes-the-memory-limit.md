@@ -10,8 +10,8 @@ worker could take that much at once. Each thread also kept up to 16 MiB of buffe
 the view, and never becomes a row's error. Steps of tables, merges and checkpoints can't be ended, so they take turns at huge blocks
 (`node::memory::turns`). A thread keeps at most 4 MiB of buffers for text.
 
-**Test:** `tests/test_costly_views.py`, `test_a_view_that_makes_huge_texts_stays_within_the_memory_limit`;
-`tests/test_huge_rows.py`, `test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind`;
+**Test:** `tests/views/test_costly_views.py`, `test_a_view_that_makes_huge_texts_stays_within_the_memory_limit`;
+`tests/memory/test_huge_rows.py`, `test_huge_rows_on_many_workers_stay_within_the_memory_limit_and_leave_no_buffers_behind`;
 `crates/dataflow/tests/work.rs`, `a_view_that_is_refused_memory_at_any_point_fails_alone_and_is_right_once_it_is_built_again`;
 `crates/node/src/memory/turns.rs`, `steps_hold_huge_blocks_together_only_while_there_is_room`.
 

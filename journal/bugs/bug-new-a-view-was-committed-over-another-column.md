@@ -8,6 +8,6 @@
 
 **Fix:** It also has what a new view's names stand for, and the view's columns. The commit fails if those differ.
 
-**Test:** `test_a_view_is_committed_only_as_its_transaction_saw_it` in `tests/test_creates.py`.
+**Test:** `test_a_view_is_committed_only_as_its_transaction_saw_it` in `tests/schemas/test_creates.py`.
 
 **Cost:** Such a commit gets 40001, also if a column that the view does not use was dropped or renamed.

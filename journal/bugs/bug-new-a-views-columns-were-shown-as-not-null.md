@@ -7,6 +7,6 @@ and likewise for the columns of indexes. PostgreSQL shows it only for a table's 
 
 **Fix:** Only a table's columns are shown as not null. The schemas that Flight gives still say what the planner knows.
 
-**Test:** `tests/test_catalog_queries.py`, `test_only_a_tables_columns_are_not_null`. Its answers are PostgreSQL 15's.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_only_a_tables_columns_are_not_null`. Its answers are PostgreSQL 15's.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Such texts are marked as numbers, and a `UUID` is printed for a column of text.
 
-**Test:** `test_so_is_one_whose_values_fit_both_types_of_a_column` in `tests/test_producers_beside_migrations.py`.
+**Test:** `test_so_is_one_whose_values_fit_both_types_of_a_column` in `tests/writes/test_producers_beside_migrations.py`.
 
 **Cost:** None known.

@@ -11,7 +11,7 @@ If they are not, it tries so again, for one second and then for two. After that 
 
 We first had it keep the busy table while it waited for the rest. A writer of both could then have been told of a deadlock, by a user who may only read them.
 
-**Test:** `tests/test_read_only_tables.py`, `test_a_reader_that_waits_for_one_table_keeps_no_writer_out_of_another`, which failed at 2bf9115e.
+**Test:** `tests/security/test_read_only_tables.py`, `test_a_reader_that_waits_for_one_table_keeps_no_writer_out_of_another`, which failed at 2bf9115e.
 
 **Cost:** A write that finds one of several such tables locked takes a tick more, and up to one for each table if the wait is long. Writers of a quiet table can still wait behind a reader
 that has found another of its tables busy three times in a row.

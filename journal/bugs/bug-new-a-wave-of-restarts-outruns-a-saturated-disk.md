@@ -20,7 +20,7 @@ A copy also needed snapshots up to the last checkpoint, even if its owner had no
 
 One record for a whole gap would have been simpler, and so would an increment. But a checkpoint that is under way often falls inside the gap, and neither can be cut there.
 
-**Test:** `tests/test_missed_ticks.py`. The store's model, `crates/store/src/tests/model.rs`, fetches missed ticks among failed calls, crashes and damage.
+**Test:** `tests/failures/test_missed_ticks.py`. The store's model, `crates/store/src/tests/model.rs`, fetches missed ticks among failed calls, crashes and damage.
 The bad day itself was not run again: it needs 28 idle cores.
 
 **Cost:** When a checkpoint is slow, the log since the last is copied once more for each new copy, with two syncs for each shard and generation.

@@ -8,6 +8,6 @@ Five views of a real application were wrong. Likewise `to_json(s)` of `(SELECT x
 
 **Fix:** Each item of `FROM` starts its columns' notes afresh.
 
-**Test:** `tests/test_real_views.py`, `test_a_whole_row_does_not_depend_on_how_its_subquery_made_its_columns`. The random tester had no whole rows, and now has.
+**Test:** `tests/queries/test_real_views.py`, `test_a_whole_row_does_not_depend_on_how_its_subquery_made_its_columns`. The random tester had no whole rows, and now has.
 
 **Cost:** None.

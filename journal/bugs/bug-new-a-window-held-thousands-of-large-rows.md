@@ -8,7 +8,7 @@
 
 **Fix:** A stretch moves on by at most 2 MiB, or by what it holds. While a worker can spill, a view is blamed only for what it has in memory, and may have more if the tables' rows are large.
 
-**Test:** `test_a_window_over_large_rows_holds_only_a_few_of_them` in `tests/test_large_rows.py`.
+**Test:** `test_a_window_over_large_rows_holds_only_a_few_of_them` in `tests/memory/test_large_rows.py`.
 
 **Cost:** A view that explodes may use up its allowance on disk before it is emptied.
 

@@ -10,6 +10,6 @@
 
 We first thought of feeding the changes to the reducer in pieces. Each piece would change every later running sum, so that was not built.
 
-**Test:** `a_long_run_of_rows_that_come_or_go_is_not_held_all_at_once` in `crates/dataflow/tests/windows.rs`, whose random test now has such runs too. `test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart` in `tests/test_beyond_memory.py`. `test_a_window_whose_state_is_partly_on_disk_follows_changes` in `tests/test_spilling.py` had been narrowed to avoid this bug, and has its batches of 50,000 rows again.
+**Test:** `a_long_run_of_rows_that_come_or_go_is_not_held_all_at_once` in `crates/dataflow/tests/windows.rs`, whose random test now has such runs too. `test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart` in `tests/memory/test_beyond_memory.py`. `test_a_window_whose_state_is_partly_on_disk_follows_changes` in `tests/memory/test_spilling.py` had been narrowed to avoid this bug, and has its batches of 50,000 rows again.
 
 **Cost:** One bisection for each time in a stretch, which was not measured.

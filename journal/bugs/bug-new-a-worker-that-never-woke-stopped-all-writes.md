@@ -8,6 +8,6 @@ nodes of three were healthy. The stalled generation was replaced after 30 s, by 
 **Fix:** A step counts as under way from the first look after its worker was woken (`Workers::oldest_step`). The limit is the same, and is counted in looks, so a
 pause of the whole process is not blamed on a worker. No view is blamed for such a step.
 
-**Test:** `tests/test_stuck_workers.py`, `test_a_node_whose_idle_worker_never_wakes_is_evicted_until_it_does`.
+**Test:** `tests/failures/test_stuck_workers.py`, `test_a_node_whose_idle_worker_never_wakes_is_evicted_until_it_does`.
 
 **Cost:** A flag is set at each wake. A worker that gets no CPU at all for 10 s while its node's driver does is now reported, as it already was within a step.

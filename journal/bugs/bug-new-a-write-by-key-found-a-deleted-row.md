@@ -8,6 +8,6 @@
 
 **Fix:** A transaction with a staged write does not take that path. A rollback to a savepoint also forgets the rows that were fetched.
 
-**Test:** `test_writes_by_key_see_a_staged_deletion_until_it_is_rolled_back` in `tests/test_failed_statements.py`.
+**Test:** `test_writes_by_key_see_a_staged_deletion_until_it_is_rolled_back` in `tests/transactions/test_failed_statements.py`.
 
 **Cost:** Such writes take a scan in place of a lookup.

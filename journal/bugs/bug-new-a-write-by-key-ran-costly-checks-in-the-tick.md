@@ -8,6 +8,6 @@
 
 **Fix:** The table's checks and generated columns are weighed too.
 
-**Test:** `test_a_write_by_key_with_costly_checks_is_stopped_by_its_timeout` in `tests/test_costly_rows.py`.
+**Test:** `test_a_write_by_key_with_costly_checks_is_stopped_by_its_timeout` in `tests/memory/test_costly_rows.py`.
 
 **Cost:** If those make or search text, an update by key takes the longer way, with a lock. That was not measured.

@@ -11,7 +11,7 @@ were found empty or damaged, and have not been refilled, may not be a majority. 
 once they are started with `--expect`, which already means that a majority of empty folders is intended. The write itself
 could be saved only by refusing writes whenever one of three machines is down.
 
-**Test:** `tests/test_membership.py`, `test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence`;
+**Test:** `tests/operations/test_membership.py`, `test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_silence`;
 `crates/consensus/tests/cluster/disks.rs`, `a_leader_that_was_paused_does_not_go_on_with_two_empty_disks`
 
 **Cost:** Losing two disks of three at once needs an operator, even if no write was lost. So does damage to the consensus

@@ -7,4 +7,4 @@
 
 **Fix:** Each row has its own.
 
-**Test:** `tests/test_transactions.py`, `test_a_write_that_joins_draws_at_random_for_each_row`.
+**Test:** `tests/transactions/test_transactions.py`, `test_a_write_that_joins_draws_at_random_for_each_row`.

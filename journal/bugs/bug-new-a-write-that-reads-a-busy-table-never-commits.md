@@ -10,6 +10,6 @@
 
 We had thought of locking as before in a statement that is alone in its transaction. But drivers send `BEGIN` by default, and a client can also idle before its `Sync`.
 
-**Test:** `tests/test_read_only_tables.py`, `test_a_write_commits_though_a_table_that_its_user_may_only_read_has_changed_since` and `test_two_deletes_do_not_each_remove_the_others_copy_of_a_row` in `tests/test_ways_past_rights.py`, and `a_second_lock_ends_by_itself_but_waits_as_its_transaction` in `node::write::locks`.
+**Test:** `tests/security/test_read_only_tables.py`, `test_a_write_commits_though_a_table_that_its_user_may_only_read_has_changed_since` and `test_two_deletes_do_not_each_remove_the_others_copy_of_a_row` in `tests/security/test_ways_past_rights.py`, and `a_second_lock_ends_by_itself_but_waits_as_its_transaction` in `node::write::locks`.
 
 **Cost:** One more tick for each such statement, and a new kind of request at the cluster's second version. Until a cluster has that, a circle through a second lock lasts until one wait times out. As in PostgreSQL, a later statement of the same `READ COMMITTED` transaction can see that the table has changed.

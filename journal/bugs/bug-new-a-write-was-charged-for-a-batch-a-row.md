@@ -8,6 +8,6 @@
 
 **Fix:** A write gathers small batches before it keeps them, whatever made them (`sql::session::gather`). A series with no `FROM` is joined with nothing.
 
-**Test:** `test_rows_that_come_one_by_one_are_charged_for_their_size` in `tests/test_sequences.py`.
+**Test:** `test_rows_that_come_one_by_one_are_charged_for_their_size` in `tests/schemas/test_sequences.py`.
 
 **Cost:** Small batches are copied once.

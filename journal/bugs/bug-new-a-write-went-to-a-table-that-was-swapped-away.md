@@ -10,6 +10,6 @@
 
 Our first try made what `REPEATABLE READ` had only read a condition too. That refused reports which PostgreSQL allows, as a model that reviewed the change also showed. Reads now count only under `SERIALIZABLE`.
 
-**Test:** The first five tests of `tests/test_concurrent_migrations.py`.
+**Test:** The first five tests of `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** A transaction that has only inserted, or a `COPY`, gets 40001 if its table's definition changes at all meanwhile. PostgreSQL would make the change wait. Each request in a transaction now confirms the catalog with the voters, so that it sees a default or a `setval` that another node has just acknowledged. That is one more round trip for a plain `INSERT`. It was not measured, and the stale default was never reproduced.

@@ -8,6 +8,6 @@
 
 **Fix:** All errors of a write are marked, with all that it reads without needing `SELECT`.
 
-**Test:** `test_a_write_quotes_no_stored_value_to_a_user_who_may_not_read_its_table` in `tests/test_hidden_values.py`.
+**Test:** `test_a_write_quotes_no_stored_value_to_a_user_who_may_not_read_its_table` in `tests/security/test_hidden_values.py`.
 
 **Cost:** Such a user gets the SQLSTATE, but not the constraint's name.

@@ -12,6 +12,6 @@ A backup now says since when its cluster had relations in the first version. It 
 
 While a table has a load of that release which no file of the run has claimed, an unknown file is looked for in the table itself. It is refused, with `--label` as the way on, if the table has its first row and two thirds of up to nine more. The first row alone would have refused many sound loads. At first we insisted on it, and so doubled a file whose first row had been deleted since. Two thirds of at least three others now do, for one more scan. Retractions don't count, or a new file of corrections would be refused, as it was at first.
 
-**Test:** `test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster` in `tests/test_restore_runs.py`, and `test_a_file_that_the_third_format_loaded_is_not_doubled_after_an_alter` in `tests/test_loading_again.py`.
+**Test:** `test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster` in `tests/backups/test_restore_runs.py`, and `test_a_file_that_the_third_format_loaded_is_not_doubled_after_an_alter` in `tests/loading/test_loading_again.py`.
 
 **Cost:** Each run with a new file lists the cluster's producers. Each new file for a table with such a load takes a scan of the table, and needs a label if the table has those rows by chance. A file whose values an `ALTER` has changed, and that lacks a column, is not found.

@@ -10,7 +10,7 @@ memory first, and is sorted before its tick. Later long runs on an overloaded ma
 de2a3a8 had none over 1.51 s. See
 [245](../245-why-did-acknowledgements-wait-beside-hostile-users.md).
 
-**Test:** `tests/test_large_writes.py`, `test_small_writes_go_on_while_a_batch_waits_for_memory_that_it_will_not_get`;
+**Test:** `tests/writes/test_large_writes.py`, `test_small_writes_go_on_while_a_batch_waits_for_memory_that_it_will_not_get`;
 `crates/node/src/tick/pressure.rs`, `small_writes_go_on_while_it_is_not_writes_that_fill_the_node`.
 
 **Cost:** A very large write is sorted by one thread, and so takes longer.

@@ -8,6 +8,6 @@
 
 **Fix:** The first two share `evaluate_in_order`, which goes row by row if calls depend on each other. Assignments are bound in the order of the table's columns.
 
-**Test:** `test_alter_and_copy_fill_columns_row_by_row` and `test_an_update_calls_in_the_order_of_its_tables_columns` in `tests/test_sequence_calls.py`.
+**Test:** `test_alter_and_copy_fill_columns_row_by_row` and `test_an_update_calls_in_the_order_of_its_tables_columns` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** Such defaults are slower. That was not measured.

@@ -8,6 +8,6 @@
 
 **Fix:** `DROP DEFAULT` uncovers the type's. Dropping a key marks its columns `NOT NULL`. An identity's sequence takes its column's type.
 
-**Test:** The cases `domain`, `key` and `identity` of `test_a_migration_leaves_the_rows_that_it_does_in_postgresql` in `tests/test_altered_rows.py`.
+**Test:** The cases `domain`, `key` and `identity` of `test_a_migration_leaves_the_rows_that_it_does_in_postgresql` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** None.

@@ -11,6 +11,6 @@ changes only in being shown or retired, so the switch's tick plans none of them.
 
 `ALTER TYPE ... ADD VALUE` also plans all that depends on the enum in one tick. It has no successors to stage, and is now held to a transaction's limit.
 
-**Test:** `test_adding_a_column_under_many_views_stops_no_other_writes` in `tests/test_long_work.py`. Beside an `ALTER` of 34 s, the slowest write took 0.4 s, in a development build on a busy machine.
+**Test:** `test_adding_a_column_under_many_views_stops_no_other_writes` in `tests/writes/test_long_work.py`. Beside an `ALTER` of 34 s, the slowest write took 0.4 s, in a development build on a busy machine.
 
 **Cost:** A tick for each part. The statement itself still plans each view four times, and the altered table's own writers wait for the last of those. A label can't be added under about a second's planning of views.

@@ -8,6 +8,6 @@
 
 **Fix:** So do we. Columns are still added and dropped as written, and their own actions stay in place.
 
-**Test:** `test_a_new_default_comes_after_the_other_actions_of_its_statement` in `tests/test_altered_rows.py`.
+**Test:** `test_a_new_default_comes_after_the_other_actions_of_its_statement` in `tests/schemas/test_altered_rows.py`.
 
 **Cost:** None.

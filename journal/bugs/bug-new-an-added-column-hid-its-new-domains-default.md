@@ -8,6 +8,6 @@
 
 **Fix:** That default gives way to a new domain's.
 
-**Test:** `tests/test_session_differences.py`.
+**Test:** `tests/transactions/test_session_differences.py`.
 
 **Cost:** None.

@@ -6,7 +6,7 @@
 
 **Fix:** Any aggregate in the select list spares it (`gateway::introspection::rewrite`).
 
-**Test:** `tests/test_catalog_queries.py`, `test_an_aggregate_of_a_table_that_is_always_empty_has_a_row`.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_an_aggregate_of_a_table_that_is_always_empty_has_a_row`.
 
 **Later:** A `RIGHT` or `FULL` join of such a table, and a `HAVING` without keys, lost their rows in the same way
 (`test_an_always_empty_table_does_not_empty_a_right_join_or_a_having`).

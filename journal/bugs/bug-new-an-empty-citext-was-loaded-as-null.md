@@ -8,6 +8,6 @@
 
 **Fix:** It has it.
 
-**Test:** `test_a_quoted_empty_field_is_an_empty_citext` in `tests/test_carried_values.py`.
+**Test:** `test_a_quoted_empty_field_is_an_empty_citext` in `tests/clients/test_carried_values.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Each edge is a request of its own, which is repeated for up to 10 s. `CREATE SOURCE` notes where each partition begins, and tries a fetch.
 
-**Test:** `test_a_change_of_leader_as_a_partition_is_opened_skips_none_of_it`, `test_messages_that_are_deleted_before_a_sources_first_read_are_a_gap`, `test_create_source_needs_the_right_to_read_the_topic_and_no_other` in `tests/test_kafka_topics.py`. The first delivers the error and the success together, but the loss also takes a race between the library's threads. On a loaded machine it passed in five runs of five without the fix, while the other two failed.
+**Test:** `test_a_change_of_leader_as_a_partition_is_opened_skips_none_of_it`, `test_messages_that_are_deleted_before_a_sources_first_read_are_a_gap`, `test_create_source_needs_the_right_to_read_the_topic_and_no_other` in `tests/connectors/test_kafka_topics.py`. The first delivers the error and the success together, but the loss also takes a race between the library's threads. On a loaded machine it passed in five runs of five without the fix, while the other two failed.
 
 **Cost:** A missing topic is reported after a second, and not at once.

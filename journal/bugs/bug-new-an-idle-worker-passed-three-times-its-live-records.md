@@ -8,4 +8,4 @@ all is idle.
 
 **Fix:** The updates of such counts are limited in number too.
 
-**Test:** `tests/test_state.py`, `test_an_idle_worker_with_a_few_wide_rows_stays_within_3x_in_records`.
+**Test:** `tests/disks/test_state.py`, `test_an_idle_worker_with_a_few_wide_rows_stays_within_3x_in_records`.

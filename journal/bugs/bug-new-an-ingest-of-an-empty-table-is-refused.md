@@ -11,6 +11,6 @@ standard headers and an empty frame that ends it. Neither the table's name nor i
 **Still open:** The node learns neither the name, the columns nor the mode. If it answered with success, a caller who had asked for a new
 table would be told that one was made, so it refuses. Only the driver can mend that, and 1.13 is its latest release.
 
-**Test:** `tests/test_ingest.py`, `test_an_ingest_without_batches_is_told_to_send_an_empty_one`. The one after it is expected to fail.
+**Test:** `tests/clients/test_ingest.py`, `test_an_ingest_without_batches_is_told_to_send_an_empty_one`. The one after it is expected to fail.
 
 **Cost:** None.

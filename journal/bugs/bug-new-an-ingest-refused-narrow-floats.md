@@ -6,6 +6,6 @@
 
 **Fix:** It is a `DOUBLE PRECISION`, which holds every such value exactly.
 
-**Test:** `tests/test_ingest.py`, `test_narrow_floats_make_a_column_of_doubles`.
+**Test:** `tests/clients/test_ingest.py`, `test_narrow_floats_make_a_column_of_doubles`.
 
 **Cost:** None.

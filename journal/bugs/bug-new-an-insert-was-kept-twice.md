@@ -8,6 +8,6 @@
 
 **Fix:** `keep`, which every write passes, takes its batch back when it fails. So does a change to the catalog.
 
-**Test:** `test_an_insert_that_first_lacked_memory_is_kept_once` in `tests/test_failed_statements.py`. It needs a race to fail, and failed in its one run on a4d8d79.
+**Test:** `test_an_insert_that_first_lacked_memory_is_kept_once` in `tests/transactions/test_failed_statements.py`. It needs a race to fail, and failed in its one run on a4d8d79.
 
 **Cost:** None.

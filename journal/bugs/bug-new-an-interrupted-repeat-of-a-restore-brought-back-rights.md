@@ -8,6 +8,6 @@
 
 **Fix:** A run that begins anew records that, until a run ends. Any other run after a finished one is a repeat.
 
-**Test:** `test_an_interrupted_repeat_brings_back_rights_only_if_it_began_with_no_relation_left` in `tests/test_restore_runs.py`.
+**Test:** `test_an_interrupted_repeat_brings_back_rights_only_if_it_began_with_no_relation_left` in `tests/backups/test_restore_runs.py`.
 
 **Cost:** Two more producers for each restore that begins anew.

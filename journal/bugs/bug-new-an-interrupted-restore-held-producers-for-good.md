@@ -10,6 +10,6 @@ The same happened if a request to hold them came late, from a second restore or 
 record lets the dump's producers go first, and holds none back. It still reports that a table has changed. A table that was emptied
 or dropped gets a new load, for which the record does not count.
 
-**Test:** `tests/test_restoring.py`, `test_a_restore_that_stopped_while_it_let_producers_go_on_lets_the_rest_go_next_time` and the four before it.
+**Test:** `tests/loading/test_restoring.py`, `test_a_restore_that_stopped_while_it_let_producers_go_on_lets_the_rest_go_next_time` and the four before it.
 
 **Cost:** One more small write in each restore, whose row stays.

@@ -11,7 +11,7 @@ At first, of two `up` at once, the one that failed could leave its port and its 
 And a wrong `--port` for a cluster without the file was kept, and the right one refused. Such a start now leaves no file.
 A founding is told by a consensus log too, since a charter is saved only a moment later.
 
-**Test:** `tests/test_commands.py`, `test_up_that_is_stopped_before_it_is_ready_remembers_its_settings` and the four after it.
+**Test:** `tests/operations/test_commands.py`, `test_up_that_is_stopped_before_it_is_ready_remembers_its_settings` and the four after it.
 
 **Cost:** A start that passes the checks and then fails leaves its flags as the folder's defaults. If it added nodes to a cluster, `up` refuses to go back to
 fewer until `cluster.json` is deleted. A folder that an earlier release left without that file still needs its flags once more.

@@ -7,6 +7,6 @@ libpq does the same if a character is newer than Unicode 3.2, or deprecated, tho
 
 **Fix:** Such a password is refused, as an empty one is.
 
-**Test:** `tests/test_security.py`, `test_a_password_that_could_not_sign_in_is_refused`.
+**Test:** `tests/security/test_security.py`, `test_a_password_that_could_not_sign_in_is_refused`.
 
 **Cost:** None. One that was set before still counts as empty, until it is changed.

@@ -8,6 +8,6 @@ check". By default the same befell any load of several batches after a week. Its
 
 **Fix:** The records of loads are not trimmed.
 
-**Test:** `tests/test_producers.py`, `test_a_load_can_be_run_again_however_long_it_has_been_idle`.
+**Test:** `tests/writes/test_producers.py`, `test_a_load_can_be_run_again_however_long_it_has_been_idle`.
 
 **Cost:** A load keeps about 12 bytes for each of its batches, which hold up to 32,768 rows, also after its table is dropped.

@@ -8,6 +8,6 @@
 
 **Fix:** A stream keeps only which columns its names stand for (`flight/put/target.rs`). The libraries give later streams the time whose names they use.
 
-**Test:** `test_an_open_stream_writes_to_the_table_as_it_now_is` and `test_the_python_client_outlives_its_node_after_renames` in `tests/test_resuming.py`.
+**Test:** `test_an_open_stream_writes_to_the_table_as_it_now_is` and `test_the_python_client_outlives_its_node_after_renames` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** A batch that leaves a column out first confirms the catalog with the voters, as a read does. That was not measured.

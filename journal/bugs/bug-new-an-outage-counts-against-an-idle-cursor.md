@@ -9,6 +9,6 @@ the request was charged with an outage that it never waited for.
 
 **Fix:** The bounded wait is around `first_rows_held`, and no longer inside it. So it ends whenever rows are given to the reader.
 
-**Test:** `tests/test_readers.py`, `test_an_outage_does_not_count_against_an_idle_cursor`.
+**Test:** `tests/subscriptions/test_readers.py`, `test_an_outage_does_not_count_against_an_idle_cursor`.
 
 **Cost:** None known.

@@ -10,5 +10,5 @@ which makes all its links afresh.
 whose name has never had one. A node still needs DNS to dial a peer for the first time. At most 64 lookups of known names are
 under way, since each that hangs keeps a thread that the disk's work also needs.
 
-**Test:** `crates/exchange/src/names.rs`; `tests/test_faults_network.py`,
+**Test:** `crates/exchange/src/names.rs`; `tests/faults/test_faults_network.py`,
 `test_reads_writes_and_recovery_go_on_while_no_name_can_be_looked_up`.

@@ -8,6 +8,6 @@
 
 **Fix:** Sources and sinks wait until all rows are in. Rights on schemas wait until nothing is left to create.
 
-**Test:** `test_a_sources_table_is_filled_though_the_backup_was_out_of_reach_for_a_while` and the next in `tests/test_restore_runs.py`.
+**Test:** `test_a_sources_table_is_filled_though_the_backup_was_out_of_reach_for_a_while` and the next in `tests/backups/test_restore_runs.py`.
 
 **Cost:** A restore that is given up lacks those.

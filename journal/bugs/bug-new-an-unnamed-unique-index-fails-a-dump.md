@@ -8,6 +8,6 @@
 
 **Fix:** It passes over that word too.
 
-**Test:** `tests/test_unnamed_indexes.py`.
+**Test:** `tests/schemas/test_unnamed_indexes.py`.
 
 **Cost:** None.

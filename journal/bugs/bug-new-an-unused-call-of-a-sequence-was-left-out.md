@@ -8,6 +8,6 @@
 
 **Fix:** One with an effect is, in a stage of its own, since DataFusion would prune it again.
 
-**Test:** `test_a_call_whose_value_is_not_used_has_its_effect` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_call_whose_value_is_not_used_has_its_effect` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** None.

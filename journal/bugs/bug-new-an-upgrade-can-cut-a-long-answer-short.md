@@ -14,4 +14,4 @@ Now [an upgrade computes no view in place](../620-how-do-two-builds-share-a-clus
 successor, and a read goes on with the former version. That was dropped 20 s after the switch, which would have cut long reads in a new way. It now stays
 for as long as a reader holds its time, which is at most ten minutes. The cost is its memory for that long, also after `ALTER`.
 
-**Test:** `tests/test_upgrades.py`, for a drain and for a rebuilt view.
+**Test:** `tests/upgrades/test_upgrades.py`, for a drain and for a rebuilt view.

@@ -12,6 +12,6 @@ A third edition would have reached older backups by itself, but would have left 
 
 The second version's other changes were read for the same hole. Each needs a subquery, an aggregate, a window or a table function, which no table has, or accepts what the first version refused.
 
-**Test:** `tests/test_pinned_tables.py`, on a folder, a backup and a dump of a4d8d79.
+**Test:** `tests/upgrades/test_pinned_tables.py`, on a folder, a backup and a dump of a4d8d79.
 
 **Cost:** A pinned table keeps a wrong comparison until its owner replaces it. A domain's check follows the version of each table that uses it.

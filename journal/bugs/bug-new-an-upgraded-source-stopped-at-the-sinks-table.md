@@ -8,6 +8,6 @@
 
 **Fix:** The source drops that copy by itself. If a view or a sink uses it, it is stopped instead, so that those say why they fail.
 
-**Test:** `test_the_last_releases_copy_of_the_sinks_table_goes_unless_it_is_used` in `tests/test_postgres_source_ddl.py`, from a backup by that release.
+**Test:** `test_the_last_releases_copy_of_the_sinks_table_goes_unless_it_is_used` in `tests/connectors/test_postgres_source_ddl.py`, from a backup by that release.
 
 **Cost:** A query of that copy must ask `system.sinks` or PostgreSQL instead.

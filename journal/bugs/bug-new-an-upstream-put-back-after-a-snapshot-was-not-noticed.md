@@ -8,6 +8,6 @@
 
 **Fix:** Such a position names a place since which there was no published commit. A commit after that place means another log. A slot that is confirmed up to it proves that the log is ours. Otherwise nothing can be known, and the source reloads. At first the place was the snapshot's own. But PostgreSQL does not sync a slot that is advanced, so a plain crash just after `CREATE SOURCE` cost a reload. The snapshot now peeks at the log from the slot on, and names the slot's older place if that stretch is empty.
 
-**Test:** `test_an_upstream_that_is_put_back_is_noticed_just_after_a_snapshot` and the test after it, in `tests/test_postgres_source_limits.py`. The unit test of `source/history.rs` has the 4 GiB.
+**Test:** `test_an_upstream_that_is_put_back_is_noticed_just_after_a_snapshot` and the test after it, in `tests/connectors/test_postgres_source_limits.py`. The unit test of `source/history.rs` has the 4 GiB.
 
 **Cost:** A needless reload if the server restarts in that state with its slot gone back. A position with no fingerprint, from a backup or the last release, reloads unless the slot is exactly there.

@@ -7,6 +7,6 @@ After the commit it is an error, since the new table has no such past.
 
 **Fix:** It is planned with them, and refused if it names a relation that is not created yet.
 
-**Test:** `tests/test_creates.py`, `test_a_table_that_a_transaction_has_replaced_has_no_past_in_it`.
+**Test:** `tests/schemas/test_creates.py`, `test_a_table_that_a_transaction_has_replaced_has_no_past_in_it`.
 
 **Cost:** None.

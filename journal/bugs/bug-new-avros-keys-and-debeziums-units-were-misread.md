@@ -8,6 +8,6 @@
 
 **Fix:** Both are taken from the schema. A key that fits no schema is kept as bytes, or passed over if the value has all that is needed. A binary key that happens to fit a schema is still read by it.
 
-**Test:** `test_a_binary_key_arrives_as_its_bytes_with_or_without_avros_framing` in `tests/test_kafka_decoding.py`, and the test after it.
+**Test:** `test_a_binary_key_arrives_as_its_bytes_with_or_without_avros_framing` in `tests/connectors/test_kafka_decoding.py`, and the test after it.
 
 **Cost:** A source with such a `key_column` has its older keys as text, and must be created again.

@@ -8,6 +8,6 @@
 
 **Fix:** One pass turns Avro into JSON and judges nothing, so only the table's exact conversion refuses a value. A float is written as its column needs it. Arrow has no recursive types, so more exceptions around the library could not have mended all of it. We did not try another library.
 
-**Test:** `test_avros_numbers_and_uuids_keep_their_values` and the two after it, in `tests/test_kafka_decoding.py`.
+**Test:** `test_avros_numbers_and_uuids_keep_their_values` and the two after it, in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** About 350 lines of our own in place of a dependency. Its speed was not measured. The `float` 0.1 in a `DOUBLE PRECISION` is now 0.10000000149011612, as in a load.

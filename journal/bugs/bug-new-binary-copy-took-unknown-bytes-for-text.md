@@ -8,6 +8,6 @@
 
 **Fix:** It is refused, as such a parameter already was. Only `xml` is its text.
 
-**Test:** `test_binary_copy_refuses_a_type_whose_binary_form_is_not_known` in `tests/test_carried_values.py`.
+**Test:** `test_binary_copy_refuses_a_type_whose_binary_form_is_not_known` in `tests/clients/test_carried_values.py`.
 
 **Cost:** Deltrie's own binary `COPY` of such a column can't be read back either.

@@ -10,7 +10,7 @@ Even if all nodes changed builds at once, a subscriber that resumed was sent ret
 results. Results alone would miss a change in an input that was not tried. Nodes with different evaluators don't connect. The ledger
 keeps the time of the last change, and a subscription can't resume from before it, unless it evaluates nothing.
 
-**Test:** `tests/test_upgrades.py`, `test_a_node_that_evaluates_differently_is_left_out_and_says_why` and
+**Test:** `tests/upgrades/test_upgrades.py`, `test_a_node_that_evaluates_differently_is_left_out_and_says_why` and
 `test_a_subscriber_cannot_add_the_changes_of_one_build_to_the_rows_of_another`.
 
 **Cost:** An upgrade that touches those two crates or their libraries restarts all nodes together, even if it changes no result, and

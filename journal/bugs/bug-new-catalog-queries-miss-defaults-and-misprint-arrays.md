@@ -12,7 +12,7 @@ replaced is refused. So are nested arrays, rows, and the casts, set operations a
 `quote_ident`, `format_type`, `current_schemas`, `parse_ident` and `has_table_privilege` were mended too. `indkey` is shown as `2 1`,
 and a `regnamespace` by its name.
 
-**Test:** `tests/test_catalog_queries.py`, `test_the_catalog_shows_a_columns_default`, `test_the_columns_of_an_index_are_shown_as_a_vector`,
+**Test:** `tests/clients/test_catalog_queries.py`, `test_the_catalog_shows_a_columns_default`, `test_the_columns_of_an_index_are_shown_as_a_vector`,
 `test_beside_an_array_an_expression_means_what_it_does_in_postgresql` and `test_beside_an_array_what_would_differ_is_refused`.
 
 **Cost:** Some queries that were answered rightly are refused, such as `1 < ANY (a)` or `extract(year ...)` beside an array, and `*` over a join of `pg_index` by `USING`. A default is

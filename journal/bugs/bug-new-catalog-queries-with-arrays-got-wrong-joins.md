@@ -10,7 +10,7 @@ constants. It also compares scans by name, and all our stages had one name.
 **Fix:** It keeps only the rules that a query needs to run, and one of ours that folds constants (`gateway::introspection::rules`).
 Correlated subqueries that it would make into the wrong join are refused. Each stage has its own name.
 
-**Test:** `tests/test_catalog_queries.py`, `test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql` and
+**Test:** `tests/clients/test_catalog_queries.py`, `test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql` and
 `test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused`.
 
 **Cost:** Beside an array, a correlated subquery with `NOT IN`, `GROUP BY`, `HAVING`, `OFFSET` or a set operation is refused,

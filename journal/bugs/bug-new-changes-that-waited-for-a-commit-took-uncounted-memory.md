@@ -8,7 +8,7 @@ setting a long password again and again.
 
 **Fix:** Only a password's verifier is kept. Beyond 256 KiB, the statements count as the transaction's memory.
 
-**Test:** `tests/test_creates.py`, `test_changes_that_wait_for_a_commit_count_as_memory_for_queries` and
+**Test:** `tests/schemas/test_creates.py`, `test_changes_that_wait_for_a_commit_count_as_memory_for_queries` and
 `test_a_password_is_not_kept_until_the_commit`.
 
 **Cost:** A node with no memory to spare refuses a transaction with many changes to the catalog, with 53200.

@@ -6,4 +6,4 @@
 
 **Fix:** It is, for prepared statements too.
 
-**Test:** `tests/test_postgres.py`, `test_a_cursor_or_a_statement_that_does_not_exist_cannot_be_freed`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_cursor_or_a_statement_that_does_not_exist_cannot_be_freed`.

@@ -8,6 +8,6 @@
 
 **Fix:** Each is refused unless it says `NOT ENFORCED`, or the session has set `unenforced_constraints`. The two statements are refused where one would make a difference. The setting has a third value that lets those run, since Django adds to every many-to-many relation with `ON CONFLICT DO NOTHING`. Only clients' statements are judged, so stored catalogs, dumps, backups and sources are as they were.
 
-**Test:** `tests/test_unenforced_constraints.py`.
+**Test:** `tests/schemas/test_unenforced_constraints.py`.
 
 **Cost:** Frameworks and the output of pg_dump need the setting. Nothing more is enforced than before, and a `DELETE` still does not cascade.

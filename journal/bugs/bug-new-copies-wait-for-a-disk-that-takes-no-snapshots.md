@@ -19,7 +19,7 @@ Emptying it as if it were draining would move all its shards for a disk that was
 
 Two of those seeds ran out of descriptors first. That was the simulated disk, which kept every deleted file open; it now closes them.
 
-**Test:** `tests/test_resizing.py`, `test_a_lost_copy_is_made_again_on_a_disk_that_can_take_it`; `control::simulation::refusals`;
+**Test:** `tests/operations/test_resizing.py`, `test_a_lost_copy_is_made_again_on_a_disk_that_can_take_it`; `control::simulation::refusals`;
 `control::placement::tests`, `one_repair_goes_round_the_nodes_that_are_passed_over_and_drops_no_copy_that_counts`; and
 `SIMULATION_UNSAVED=1`, which no longer drains such a node again when it comes back.
 

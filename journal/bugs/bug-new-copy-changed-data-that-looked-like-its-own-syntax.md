@@ -8,7 +8,7 @@ written as `\n`, which is a newline.
 **Fix:** That `\.` is refused. So are the delimiters that PostgreSQL refuses: one that means something after a backslash, the quote,
 and a part of the text for NULL.
 
-**Test:** `an_end_marker_within_a_line_is_refused` in `gateway::postgres::copy::reader`, and `tests/test_postgres.py`,
+**Test:** `an_end_marker_within_a_line_is_refused` in `gateway::postgres::copy::reader`, and `tests/clients/test_postgres.py`,
 `test_copy_refuses_a_delimiter_that_could_not_be_told_from_data`.
 
 **Cost:** None.

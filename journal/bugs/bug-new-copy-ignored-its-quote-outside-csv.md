@@ -7,6 +7,6 @@
 
 **Fix:** Both are refused outside CSV, and so is a text for NULL that has the quote in it.
 
-**Test:** `tests/test_postgres.py`, `test_copy_refuses_a_quote_that_it_could_not_honour`.
+**Test:** `tests/clients/test_postgres.py`, `test_copy_refuses_a_quote_that_it_could_not_honour`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** It counts from the first row of the `COPY`, as its other errors do.
 
-**Test:** `test_copy_names_the_row_of_a_bad_value_as_a_load_does` in `tests/test_files.py`.
+**Test:** `test_copy_names_the_row_of_a_bad_value_as_a_load_does` in `tests/loading/test_files.py`.
 
 **Cost:** None.

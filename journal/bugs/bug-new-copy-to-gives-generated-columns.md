@@ -8,6 +8,6 @@
 
 **Fix:** The parser marks that `*`, and the binder leaves generated columns out of it. `COPY FROM` reads an empty line as a row without columns. Our first try had only that second half, but the lines were not empty.
 
-**Test:** `test_copy_of_a_whole_table_leaves_out_its_generated_columns` in `tests/test_sequences.py`.
+**Test:** `test_copy_of_a_whole_table_leaves_out_its_generated_columns` in `tests/schemas/test_sequences.py`.
 
 **Cost:** A program that wants those columns must name them.

@@ -7,6 +7,6 @@ quotes or a header are stored as data, or a row is dropped as a header. PostgreS
 
 **Fix:** An option that is given twice is refused.
 
-**Test:** `tests/test_postgres.py`, `test_copy_refuses_an_option_that_is_given_twice`.
+**Test:** `tests/clients/test_postgres.py`, `test_copy_refuses_an_option_that_is_given_twice`.
 
 **Cost:** None.

@@ -11,7 +11,7 @@ Items that are equal are found by their hashes, so the arrays that first showed 
 
 Reading it showed a second mistake. When a slice of several rows ran out of time at an array of a million items, `@>` gave false, where it had to fail and be tried again. It now fails. That was not reproduced.
 
-**Test:** The first three in `tests/test_costly_rows.py`, and the first in `tests/test_long_work.py`.
+**Test:** The first three in `tests/memory/test_costly_rows.py`, and the first in `tests/writes/test_long_work.py`.
 
 **Cost:** An upgrade computes the views that use `@>` or `<@` of `JSONB` again, and until then they have the bug. A row that needs over some 3 million comparisons of small objects now makes its view fail until it is retracted.
 We first allowed about 8 million, which still got a worker of a development build stuck on a starved machine.

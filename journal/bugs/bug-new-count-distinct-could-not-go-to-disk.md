@@ -8,6 +8,6 @@
 
 **Fix:** Rows are first grouped by the keys and the value (`sql::logical_plan::distinct`). Counts, exact sums and extremes beside it are made up from those groups. With several distinct expressions, or a sum of floats, the set stays in memory. A model that attacked our first version found that it kept a `max` of texts for each value, was 15 times slower beside 80 other aggregates, and overflowed in a part of a sum that fits. So the parts must be few and of a fixed size, and those of sums are wider.
 
-**Test:** `test_distinct_values_are_counted` in `tests/test_spilling_queries.py`.
+**Test:** `test_distinct_values_are_counted` in `tests/memory/test_spilling_queries.py`.
 
 **Cost:** A second grouping. Its time was not measured.

@@ -10,6 +10,6 @@
 
 A model that attacked our first try found that it passed over a cast which changes no value, and that an outer join of a domain that is `NOT NULL` failed. Both now get the plain type, as does all of a query that names a plain view.
 
-**Test:** `test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types` in `tests/test_user_types.py`.
+**Test:** `test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types` in `tests/queries/test_user_types.py`.
 
 **Cost:** The copy depends on the domain.

@@ -6,6 +6,6 @@
 
 **Fix:** Queries get both too, from where `SHOW` does.
 
-**Test:** `tests/test_postgres.py`, `test_a_query_can_ask_for_the_mode_of_its_transaction`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_query_can_ask_for_the_mode_of_its_transaction`.
 
 **Cost:** None.

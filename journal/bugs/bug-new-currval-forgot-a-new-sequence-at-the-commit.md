@@ -8,6 +8,6 @@
 
 **Fix:** The commit moves what the session knows to the lasting id. A rollback forgets it.
 
-**Test:** The last two tests of `tests/test_sequence_calls.py`.
+**Test:** The last two tests of `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Dates count too, and so do `DATE` and `INTERVAL` columns. That first stopped a source at MySQL's negative times, as a model that attacked it found. They now keep their sign.
 
-**Test:** `test_debeziums_avro_schema_gives_the_unit_of_a_time` in `tests/test_kafka_decoding.py`.
+**Test:** `test_debeziums_avro_schema_gives_the_unit_of_a_time` in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** Every number in such a field is a count of its unit, or is rejected.
 
-**Test:** `test_debeziums_counts_are_never_read_in_another_unit` in `tests/test_kafka_decoding.py`.
+**Test:** `test_debeziums_counts_are_never_read_in_another_unit` in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** None known.

@@ -8,6 +8,6 @@
 
 **Fix:** Only the types that Debezium sends as text are taken so. `MONEY` is decoded, and the rest are refused at `CREATE`. Events that name Deltrie as their connector are read as plain JSON. The events of this test were written to Debezium's format, and not captured.
 
-**Test:** `test_debeziums_money_is_decoded_and_its_bits_are_refused`, `test_a_json_string_stays_one_from_a_debezium_sink_to_a_source` in `tests/test_kafka_decoding.py`.
+**Test:** `test_debeziums_money_is_decoded_and_its_bits_are_refused`, `test_a_json_string_stays_one_from_a_debezium_sink_to_a_source` in `tests/connectors/test_kafka_decoding.py`.
 
 **Cost:** An existing source with such a column stops at its next value there.

@@ -26,6 +26,6 @@ Where the topic has the long row, we could save that the source has seen one. We
 
 Two other limits are in the message itself. Debezium's default turns an interval into microseconds, so `1 day` and `24 hours` are the same bytes. Without a schema, so are 1.00 and 10.0, and only the declared column gives the scale.
 
-**Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/test_kafka_decoding.py`, and the four after it. What is open is in `tests/known_bugs/test_debezium.py`.
+**Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/connectors/test_kafka_decoding.py`, and the four after it. What is open is in `tests/known_bugs/test_debezium.py`.
 
 **Cost:** Without `REPLICA IDENTITY FULL`, an update that really sets a long array to NULL, or a short one in a row of over 1.8 kB, is rejected too. A read that has updates with a NULL array waits for a tick, and looks their keys up. That was not timed.

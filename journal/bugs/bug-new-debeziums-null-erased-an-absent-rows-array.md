@@ -12,6 +12,6 @@ To reject it for every column would have stopped each source that begins in the 
 **Still open:** The NULL is stored if the source has read no such array in that column, or none since its upgrade: nothing then tells it from a true one. It is also stored if the update changes the absent row's key or replica identity,
 since we need our own row to tell a whole old row from a key.
 
-**Test:** `test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array` in `tests/test_kafka_decoding.py`, and the one after it. What is open is in `tests/known_bugs/test_debezium.py`.
+**Test:** `test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array` in `tests/connectors/test_kafka_decoding.py`, and the one after it. What is open is in `tests/known_bugs/test_debezium.py`.
 
 **Cost:** Without `REPLICA IDENTITY FULL`, a true NULL in such an update is rejected too, as [a repeat](bug-new-debeziums-repeats-can-stop-a-source.md) can be. Until a column has been noted, its arrays are measured, which was not timed.

@@ -16,6 +16,6 @@ So a task also remembers digests of at least the last 100,000 events whose NULLs
 **Still open:** Such a repeat still stops the source if the task has restarted since the original, or has forgotten it. The digests are too many to save with each offset. Reading the topic backwards for the original was not tried.
 Since [absent rows are doubted](bug-new-debeziums-null-erased-an-absent-rows-array.md), so does the repeat of an update whose row has been deleted, if any row has had a long array in that column. A model that attacked that fix found it. We kept the fix, since a stop is better than a lost array.
 
-**Test:** `test_debezium_may_send_whole_rows_twice` and the two after it, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
+**Test:** `test_debezium_may_send_whole_rows_twice` and the two after it, in `tests/connectors/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
 
 **Cost:** An update with a NULL array is parsed a second time. That was not timed. The digests take up to 2.4 MB a task.

@@ -6,4 +6,4 @@
 
 **Fix:** They are derived from the administrator's salted password, which all nodes share.
 
-**Test:** `tests/test_ways_in.py`, `test_every_node_gives_an_unknown_user_the_same_salt_as_it_would_a_real_one`.
+**Test:** `tests/security/test_ways_in.py`, `test_every_node_gives_an_unknown_user_the_same_salt_as_it_would_a_real_one`.

@@ -10,7 +10,7 @@
 
 Printing whole statements from bound trees, as PostgreSQL does, was weighed on paper. Our bound tree has already lost its syntax, and every stored catalog has texts. The parser's own printer was in use for `pg_get_viewdef`, and the random histories showed that it drops a quote from `"a""""b"`. Its layout is now used only if it parses to the same tree.
 
-**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/test_definitions.py`, and `test_a_producer_can_still_leave_out_an_added_column_after_a_restore`.
+**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/schemas/test_definitions.py`, and `test_a_producer_can_still_leave_out_an_added_column_after_a_restore`.
 
 Of the first 120 random histories, 92 fail at a4d8d79.
 

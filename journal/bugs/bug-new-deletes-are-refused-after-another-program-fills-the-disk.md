@@ -38,7 +38,7 @@ too little: the test below still failed, for both its causes. A file that gave w
 Since deletes [wait while room is on its way](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md), the test's case of a quota has passed in two runs of two. Its other two cases fail as before: 12 MiB
 can't hold both the deletes and a shard's base. Snapshots in pieces that are replaced one by one would need less, but that is a new format, and was not tried.
 
-**Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
+**Test:** `crates/store/src/space.rs`; `tests/memory/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
 `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.
 
 **Cost:** 8 MiB more on each disk. A program that fills a disk slowly may take the deletes' part before it meets any error.

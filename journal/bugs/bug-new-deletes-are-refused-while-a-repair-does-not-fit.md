@@ -25,4 +25,4 @@ The 10 s now count from when history has passed the deletes, and begin again whe
 | New copies leave the whole reserve | 20 of 134 | The second cause remains, and repairs that fit today would wait. |
 | That, and room is kept for at most 6 MiB of the log | all 133, in two minutes | The log grew to 97 MiB. On any full disk, nothing would keep room for the snapshots of a longer log, which is how [deletes once jammed one](bug-new-deletes-jammed-a-full-disk.md). |
 
-**Test:** `tests/test_full_repair.py`, which allows no refusal, and `deletes_wait_for_a_disk_until_history_has_passed_and_snapshots_have_stopped_freeing_room` in `crates/node/src/tick/pressure.rs`.
+**Test:** `tests/disks/test_full_repair.py`, which allows no refusal, and `deletes_wait_for_a_disk_until_history_has_passed_and_snapshots_have_stopped_freeing_room` in `crates/node/src/tick/pressure.rs`.

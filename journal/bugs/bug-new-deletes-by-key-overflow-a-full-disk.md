@@ -12,7 +12,7 @@ So on a full disk a delete by key is let in, kept waiting or refused as the same
 At first one insert among the deletes made them need that room again for each copy. A model that attacked the fix showed a source that then retried for good, with half of its disks free.
 So did one that deleted 44 MiB with 86 MB free. Replaced rows that fit in the room for inserts now need no room in a snapshot.
 
-**Test:** `tests/test_full_deletes_by_key.py`. We also tried one to four nodes, rows of 200 bytes to 1 MB, and up to 60 deletes at once. No generation ended.
+**Test:** `tests/disks/test_full_deletes_by_key.py`. We also tried one to four nodes, rows of 200 bytes to 1 MB, and up to 60 deletes at once. No generation ended.
 
 **Cost:** Such a batch is refused with `RESOURCE_EXHAUSTED`, and must be sent in smaller ones. A source retries it until there is room.
 

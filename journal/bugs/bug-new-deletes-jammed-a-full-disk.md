@@ -7,5 +7,5 @@ not recorded.
 
 **Fix:** Room is kept for the retractions and for the snapshots that replace them, in `store::space`.
 
-**Test:** `tests/test_limits.py`, `test_deleting_is_a_way_out_of_a_full_disk`. It is older than this bug, and is not known to show
+**Test:** `tests/memory/test_limits.py`, `test_deleting_is_a_way_out_of_a_full_disk`. It is older than this bug, and is not known to show
 it.

@@ -20,7 +20,7 @@
 
 Rules 1 and 2 were not measured apart. The last two rows [stay open](bug-new-deletes-are-refused-after-another-program-fills-the-disk.md), since a large shard's base need not fit at all.
 
-**Test:** `tests/test_full_repair.py`, with its first assertions and waits, and 900 s for the whole. `a_disk_on_which_only_tiny_deletes_fit_is_full` in `crates/node/src/replicas/schedule/tests.rs`, and two tests in `crates/store/src/tests/cases.rs`, have the three rules.
+**Test:** `tests/disks/test_full_repair.py`, with its first assertions and waits, and 900 s for the whole. `a_disk_on_which_only_tiny_deletes_fit_is_full` in `crates/node/src/replicas/schedule/tests.rs`, and two tests in `crates/store/src/tests/cases.rs`, have the three rules.
 
 **Cost:** A disk in that state rewrites its chains and its log more often. That was not measured. Some deletes still [had to be sent again](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md).
 

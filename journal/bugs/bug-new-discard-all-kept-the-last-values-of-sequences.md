@@ -8,6 +8,6 @@
 
 **Fix:** It is reset.
 
-**Test:** `test_discard_all_forgets_the_last_values` in `tests/test_sequence_calls.py`.
+**Test:** `test_discard_all_forgets_the_last_values` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** None.

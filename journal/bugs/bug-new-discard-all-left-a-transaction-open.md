@@ -7,6 +7,6 @@ hand on one whose next user's writes are never committed. PostgreSQL refuses it 
 
 **Fix:** It is refused with SQLSTATE 25001 after `BEGIN`, or after changes that were sent with it.
 
-**Test:** `tests/test_postgres.py`, `test_a_connection_is_not_said_to_be_reset_while_its_transaction_is_open`.
+**Test:** `tests/clients/test_postgres.py`, `test_a_connection_is_not_said_to_be_reset_while_its_transaction_is_open`.
 
 **Cost:** None.

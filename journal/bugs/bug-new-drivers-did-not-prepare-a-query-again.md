@@ -8,6 +8,6 @@
 
 **Fix:** It is sent.
 
-**Test:** `test_asyncpg_prepares_a_query_again_after_a_migration` in `tests/test_tools.py`.
+**Test:** `test_asyncpg_prepares_a_query_again_after_a_migration` in `tests/clients/test_tools.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** `DROP USER` is refused while the user owns such a view.
 
-**Test:** `test_a_view_that_a_revoke_has_closed_is_not_opened_by_dropping_its_owner` in `tests/test_hidden_values.py`.
+**Test:** `test_a_view_that_a_revoke_has_closed_is_not_opened_by_dropping_its_owner` in `tests/security/test_hidden_values.py`.
 
 **Cost:** None.

@@ -8,7 +8,7 @@
 
 **Fix:** From the second version, `logical_plan::hoist` computes such fields first. It moves only what can't fail, since a row with no items must cause no error.
 
-**Test:** `test_a_view_flattens_a_large_document_as_its_query_does` in `tests/test_expressions.py`.
+**Test:** `test_a_view_flattens_a_large_document_as_its_query_does` in `tests/queries/test_expressions.py`.
 
 **Cost:** An upgrade rebuilds such views. The operators of `JSON`, unlike those of `JSONB`, can fail, so such a document is still copied for each item. So is one that a query uses whole.
 

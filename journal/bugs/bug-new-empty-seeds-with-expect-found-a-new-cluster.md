@@ -19,6 +19,6 @@ What can be known is used. Nothing is founded while a node with data calls, [wha
 One that calls later keeps its folder, and the seeds name it. In the new cluster, an old producer is told of the gap in its numbers,
 and a reader of an old time is refused, since no relation existed then.
 
-**Test:** `tests/test_init.py`, `test_seeds_that_have_lost_their_disks_do_not_serve_in_place_of_the_old_cluster`.
+**Test:** `tests/operations/test_init.py`, `test_seeds_that_have_lost_their_disks_do_not_serve_in_place_of_the_old_cluster`.
 
 **Cost:** A first start takes one more command.

@@ -8,6 +8,6 @@
 
 **Fix:** `FETCH FIRST (...) ROWS ONLY` is read as `LIMIT (...)`, except in a definition, which the last release must parse too.
 
-**Test:** `test_sqlalchemy_fetches_the_first_rows` in `tests/test_drivers.py`.
+**Test:** `test_sqlalchemy_fetches_the_first_rows` in `tests/clients/test_drivers.py`.
 
 **Cost:** One more pass over a statement's tokens.

@@ -8,6 +8,6 @@
 
 **Fix:** There is one, in `session::transaction::alter`. It refuses what is temporary if there is no session.
 
-**Test:** `test_flight_sql_alters_as_the_postgres_port_does_or_refuses_by_name` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_flight_sql_alters_as_the_postgres_port_does_or_refuses_by_name` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** A Flight SQL client that said `TEMP` now gets an error.

@@ -7,6 +7,6 @@ fetched, and a write that had taken effect seemed to have failed. ADBC's driver 
 
 **Fix:** It repeats the request's.
 
-**Test:** `tests/test_flight.py`, `test_arrows_own_client_can_read_the_answers_of_flight_sql`.
+**Test:** `tests/clients/test_flight.py`, `test_arrows_own_client_can_read_the_answers_of_flight_sql`.
 
 **Cost:** The answer is longer by the statement and its parameters.

@@ -8,6 +8,6 @@
 
 **Fix:** An operator also spills at a quarter of what its node could spare, since it copies what it holds to grow or to sort it. It may always keep a 32nd of `--memory`.
 
-**Test:** `test_groups_still_go_to_disk_once_a_nodes_tables_fill_its_memory` in `tests/test_beyond_memory.py`.
+**Test:** `test_groups_still_go_to_disk_once_a_nodes_tables_fill_its_memory` in `tests/memory/test_beyond_memory.py`.
 
 **Cost:** On a node whose rows exceed its memory, queries spill sooner, and in smaller files. That was not timed.

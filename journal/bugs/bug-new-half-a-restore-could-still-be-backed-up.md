@@ -8,6 +8,6 @@
 
 **Fix:** A restore records that it has created tables, and only then does their absence count. A backup or a dump looks for the producer of a restored table that is newer than every receipt. If no later release has restored anything there, it sets the mark itself. A real restore of a4d8d79 that we killed was then refused, finished by this release, and backed up.
 
-**Test:** `test_a_restore_that_was_killed_before_its_first_table_is_not_ended_by_a_dump` and the next in `tests/test_restore_runs.py`.
+**Test:** `test_a_restore_that_was_killed_before_its_first_table_is_not_ended_by_a_dump` and the next in `tests/backups/test_restore_runs.py`.
 
 **Cost:** A restore that was given up under a4d8d79 must be given up again, if one of its tables was kept. One that stopped before its first row or after its last left no such trace. Its cluster can be backed up, but to its origin's place only with `--follows`.

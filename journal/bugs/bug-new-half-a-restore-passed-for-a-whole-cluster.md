@@ -8,6 +8,6 @@
 
 **Fix:** A restore holds back a producer of its own until it has brought all that it can. Nodes of either version refuse backups and dumps while one is held back, so this needed no new message or format. Grants are added until the restore has ended, and not afterwards, when they may have been revoked. Tables that have been read back are only compared. Editions are compared too.
 
-**Test:** `tests/test_restore_runs.py`.
+**Test:** `tests/backups/test_restore_runs.py`.
 
 **Cost:** Giving a restore up takes a `DROP PRODUCER`. Until then, scheduled backups fail.

@@ -8,6 +8,6 @@
 
 **Fix:** At a review, each worker lets go of only as many keys as half of its node's spare memory could move. It calls the rest warm, which keeps them spread on any build, so no message has changed.
 
-**Test:** `keys_that_cool_together_are_gathered_as_memory_allows` in `crates/dataflow/tests/limits.rs`, and `test_hot_keys_that_cool_together_are_gathered_within_memory` in `tests/test_beyond_memory.py`.
+**Test:** `keys_that_cool_together_are_gathered_as_memory_allows` in `crates/dataflow/tests/limits.rs`, and `test_hot_keys_that_cool_together_are_gathered_within_memory` in `tests/memory/test_beyond_memory.py`.
 
 **Cost:** A small node gathers a few megabytes every ten seconds, and a key that is too large for it stays spread.

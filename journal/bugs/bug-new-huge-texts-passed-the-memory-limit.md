@@ -8,5 +8,5 @@ in a join took it to 785.
 **Fix:** A window may end within a row, between two times, and batches of huge rows are merged two at a time. See
 [156](../156-how-is-a-step-bounded-when-rows-say-nothing.md) and [158](../158-how-is-one-rows-history-read.md).
 
-**Test:** `tests/test_huge_rows.py`, `test_a_huge_row_that_comes_and_goes_can_be_read_at_each_retained_time`;
-`tests/test_costly_views.py`, `test_many_copies_of_a_huge_text_are_added_up_within_memory`.
+**Test:** `tests/memory/test_huge_rows.py`, `test_a_huge_row_that_comes_and_goes_can_be_read_at_each_retained_time`;
+`tests/views/test_costly_views.py`, `test_many_copies_of_a_huge_text_are_added_up_within_memory`.

@@ -7,7 +7,7 @@ that PostgreSQL 15 lists for each column that is `NOT NULL`.
 
 **Fix:** They have PostgreSQL's rows. The tested drivers read `pg_catalog`, and see no change.
 
-**Test:** `tests/test_catalog_queries.py`, `test_information_schema_has_no_materialized_views_and_a_check_for_each_not_null`. Its answers are
-PostgreSQL 15's. A case in `tests/test_drivers.py` that looked for a materialized view there now looks for a plain one.
+**Test:** `tests/clients/test_catalog_queries.py`, `test_information_schema_has_no_materialized_views_and_a_check_for_each_not_null`. Its answers are
+PostgreSQL 15's. A case in `tests/clients/test_drivers.py` that looked for a materialized view there now looks for a plain one.
 
 **Cost:** A script that found materialized views in `information_schema` must ask `pg_matviews`.

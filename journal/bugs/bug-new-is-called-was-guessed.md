@@ -8,6 +8,6 @@
 
 **Fix:** It is guessed only for a sequence that nobody has set.
 
-**Test:** `tests/test_session_differences.py`.
+**Test:** `tests/transactions/test_session_differences.py`.
 
 **Cost:** One that was set under a4d8d79 shows its next value and false, until it is used.

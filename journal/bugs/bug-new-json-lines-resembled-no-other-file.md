@@ -8,6 +8,6 @@
 
 **Fix:** A count of 1 has no part in any likeness.
 
-**Test:** `test_the_same_rows_in_another_format_are_not_doubled` in `tests/test_loading_again.py`.
+**Test:** `test_the_same_rows_in_another_format_are_not_doubled` in `tests/loading/test_loading_again.py`.
 
 **Cost:** None. No release has kept likenesses.

@@ -8,4 +8,4 @@
 **Fix:** Both were counted, and the allocator now stops any statement at its limit. See
 [240](../240-how-is-a-statement-stopped-at-its-memory.md).
 
-**Test:** `tests/test_hostile.py`, `test_queries_that_are_built_to_grow_are_refused`.
+**Test:** `tests/security/test_hostile.py`, `test_queries_that_are_built_to_grow_are_refused`.

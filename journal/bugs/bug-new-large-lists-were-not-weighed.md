@@ -8,6 +8,6 @@
 
 **Fix:** One function finds the items of each kind of list.
 
-**Test:** `test_a_producers_large_lists_are_refused_within_memory` in `tests/test_costly_rows.py`.
+**Test:** `test_a_producers_large_lists_are_refused_within_memory` in `tests/memory/test_costly_rows.py`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 
 We first took out `MAX_LONE_ROWS_BYTES`, but a scan then read each row twice.
 
-**Test:** `the_huge_rows_of_one_key_are_read_a_few_times_however_many_runs_have_them` in `crates/trace/tests/model/huge_rows.rs`, and `test_the_large_rows_of_one_key_are_read_only_a_few_times` in `tests/test_large_rows.py`.
+**Test:** `the_huge_rows_of_one_key_are_read_a_few_times_however_many_runs_have_them` in `crates/trace/tests/model/huge_rows.rs`, and `test_the_large_rows_of_one_key_are_read_only_a_few_times` in `tests/memory/test_large_rows.py`.
 
 **Cost:** About 2 KiB of memory for each such row, and one SHA-256 of it. Rows that are kept in SQL's order, as for `max`, are still read again if they differ only after the first 2 KiB of a string.

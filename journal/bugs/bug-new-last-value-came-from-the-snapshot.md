@@ -8,6 +8,6 @@
 
 **Fix:** It is read from the newest that the node knows.
 
-**Test:** `tests/test_session_differences.py`.
+**Test:** `tests/transactions/test_session_differences.py`.
 
 **Cost:** None.

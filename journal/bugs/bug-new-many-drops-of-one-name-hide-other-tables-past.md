@@ -8,6 +8,6 @@
 
 **Fix:** The log keeps only each name's last drop. When it overflows, it forgets a drop's schema, but keeps its name and time for as long as any relation has that name.
 
-**Test:** `test_many_drops_hide_the_past_of_no_other_name_and_never_lead_to_a_namesake` in `tests/test_resuming.py`.
+**Test:** `test_many_drops_hide_the_past_of_no_other_name_and_never_lead_to_a_namesake` in `tests/subscriptions/test_resuming.py`.
 
 **Cost:** That entry of the catalog can have a name for each relation.

@@ -18,7 +18,7 @@ that did little harm: 3.5 million rows of two `BIGINT`s (53 MiB) and 1.5 million
 that `deltrie load` sends held other writes for 4 s with 1,600 boolean columns.
 
 **Test:** `test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while_other_tables_are_written`, and
-`test_small_writes_go_on_throughout_a_statement_of_fifteen_million_upserts`. The second has the workload of the test that was expected to fail, but counts rows and not seconds. In the same file, `tests/test_large_writes.py`, `test_a_batch_of_64_mib_of_upserts_is_taken_whole`, fails with that refusal, and
+`test_small_writes_go_on_throughout_a_statement_of_fifteen_million_upserts`. The second has the workload of the test that was expected to fail, but counts rows and not seconds. In the same file, `tests/writes/test_large_writes.py`, `test_a_batch_of_64_mib_of_upserts_is_taken_whole`, fails with that refusal, and
 `test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_other_tables_are_written` covers a producer's batch.
 `test_small_writes_go_on_during_millions_of_upserts_with_a_change_to_the_catalog` failed at 2bf9115e.
 

@@ -10,6 +10,6 @@
 
 The first version still searched for any name that was not saved, and so missed the built-in types.
 
-**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/test_definitions.py`, with its "later type" histories, and the four tests that follow the random ones.
+**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/schemas/test_definitions.py`, with its "later type" histories, and the four tests that follow the random ones.
 
 **Cost:** A domain's entry has one more field, which the last release ignores. A type or a sequence that only an unenforced constraint or an index's expression names can no longer be dropped under it.

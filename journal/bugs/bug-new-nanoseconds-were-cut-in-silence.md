@@ -9,8 +9,8 @@ microseconds.
 **Fix:** Such a timestamp is refused, as such an interval already was. Nanoseconds that are whole microseconds, as pandas usually
 has, are taken. Text is still read as `COPY` reads it.
 
-**Test:** `tests/test_load_and_dump.py`, `test_nanoseconds_are_loaded_only_if_they_are_whole_microseconds`, and
-`tests/test_ingest.py`, `test_nanoseconds_are_taken_only_if_they_are_whole_microseconds`.
+**Test:** `tests/loading/test_load_and_dump.py`, `test_nanoseconds_are_loaded_only_if_they_are_whole_microseconds`, and
+`tests/clients/test_ingest.py`, `test_nanoseconds_are_taken_only_if_they_are_whole_microseconds`.
 
 **Cost:** Such data must be rounded first. `INT96` columns are read twice.
 

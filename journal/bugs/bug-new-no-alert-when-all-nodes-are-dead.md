@@ -6,4 +6,4 @@
 
 **Fix:** a missing metric counts as not ready.
 
-**Test:** `test_the_example_alerts_page_when_no_node_answers` in `tests/test_console.py`.
+**Test:** `test_the_example_alerts_page_when_no_node_answers` in `tests/operations/test_console.py`.

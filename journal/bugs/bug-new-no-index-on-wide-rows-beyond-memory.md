@@ -12,6 +12,6 @@ That built indexes and joins, but `DISTINCT`, `min` and a window were still refu
 
 A window over one partition, or over ten, still failed, since a pass can't be cut within a key. What such a pass brings and makes now goes to scratch files as it grows (`Spillway`).
 
-**Test:** `a_view_of_wide_rows_is_built_a_few_megabytes_at_a_time` in `crates/dataflow/tests/limits.rs`, and `test_an_index_can_be_built_on_wide_rows_that_exceed_memory` and `test_a_window_can_be_built_on_one_partition_that_exceeds_memory` in `tests/test_beyond_memory.py`. The test of shortages in `crates/dataflow/tests/recomputation` also runs each seed with work cut to 1,500 bytes.
+**Test:** `a_view_of_wide_rows_is_built_a_few_megabytes_at_a_time` in `crates/dataflow/tests/limits.rs`, and `test_an_index_can_be_built_on_wide_rows_that_exceed_memory` and `test_a_window_can_be_built_on_one_partition_that_exceeds_memory` in `tests/memory/test_beyond_memory.py`. The test of shortages in `crates/dataflow/tests/recomputation` also runs each seed with work cut to 1,500 bytes.
 
 **Cost:** Small nodes take more passes, each with a wait for all workers. That was not measured. A worker waits for the writes of a pass that spills.

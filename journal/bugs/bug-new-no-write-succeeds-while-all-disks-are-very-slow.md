@@ -36,5 +36,5 @@ We guessed that the leader resigns because its own disk is the first to be repor
 
 **Cost:** While a disk is that slow, a checkpoint takes minutes, and new copies become whole that much later.
 
-**Test:** `tests/test_slow_disks.py`, and the unit test in `crates/control/src/spare_syncs.rs`. For the rest, `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail. It
+**Test:** `tests/failures/test_slow_disks.py`, and the unit test in `crates/control/src/spare_syncs.rs`. For the rest, `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail. It
 asks for five writes in a row, since a single one is sometimes lucky.

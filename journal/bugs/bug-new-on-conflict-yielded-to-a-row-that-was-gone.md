@@ -10,6 +10,6 @@
 
 Our first try counted new rows too. A model that attacked it found nearly every such statement refused on a table that others insert into.
 
-**Test:** `test_on_conflict_does_not_yield_to_a_row_that_is_gone` in `tests/test_isolation.py`.
+**Test:** `test_on_conflict_does_not_yield_to_a_row_that_is_gone` in `tests/transactions/test_isolation.py`.
 
 **Cost:** One more read for such a statement. If its keys are not constants, any update or deletion in the table fails it.

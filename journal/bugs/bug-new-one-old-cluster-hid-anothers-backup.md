@@ -10,6 +10,6 @@
 
 A shared snapshot was no proof at first, since a node builds on any pieces that are close to its own rows. It now leaves those of such a backup alone. With real clusters of a4d8d79 that had a million equal rows, the stranger was refused, and the owner went on with no flag.
 
-**Test:** `test_a_backup_that_names_no_cluster_is_followed_on_the_users_word_for_that_very_backup` in `tests/test_restore_runs.py`, and the one in `crates/deltrie/src/files/backup/descent.rs`.
+**Test:** `test_a_backup_that_names_no_cluster_is_followed_on_the_users_word_for_that_very_backup` in `tests/backups/test_restore_runs.py`, and the one in `crates/deltrie/src/files/backup/descent.rs`.
 
 **Cost:** A busy cluster has rewritten its snapshots. Its first backup after the upgrade needs the flag or a new place, and sends everything. It is refused only once that is sent.

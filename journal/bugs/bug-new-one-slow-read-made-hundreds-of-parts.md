@@ -12,7 +12,7 @@ That the first failure had this cause is inferred, as its logs are gone. `contro
 
 We did not take the median of the timed reads: on a throttled disk the few slow ones are the cost, and too low an estimate stops every table's writes. Nor do parts grow by how quick their ticks were, as they would grow through rows in memory and then meet those on disk.
 
-**Test:** `test_upserts_are_not_cut_into_hundreds_of_parts_because_the_disk_was_slow_for_a_moment` in `tests/test_spilling.py`. It counted 500 ticks before the fix, and 32 after it.
+**Test:** `test_upserts_are_not_cut_into_hundreds_of_parts_because_the_disk_was_slow_for_a_moment` in `tests/memory/test_spilling.py`. It counted 500 ticks before the fix, and 32 after it.
 
 The first test keeps its timeout of 900 s. It took 68 s before the fix in a release build, and 95 s after it in a debug build, on a busy machine. But on the slowed disk each of its twelve upserts still takes about 40 s.
 

@@ -8,6 +8,6 @@
 
 **Fix:** It is refused for a relation, sequence or type that a user owns, unless it names that user.
 
-**Test:** `test_owner_to_does_not_seem_to_take_anything_from_a_user` in `tests/test_ways_past_rights.py`.
+**Test:** `test_owner_to_does_not_seem_to_take_anything_from_a_user` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** A user who is no administrator must load a dump that was made with `--no-owner`.

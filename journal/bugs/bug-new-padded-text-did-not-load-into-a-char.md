@@ -7,6 +7,6 @@ Comparisons have since come to trim the other side, as PostgreSQL's do, so that 
 
 **Fix:** `INSERT`, `UPDATE`, `COPY` and files drop the blanks. A producer's batch is still refused, as nothing in one is ever changed.
 
-**Test:** `tests/test_real_views.py`, `test_a_char_column_takes_padded_text`.
+**Test:** `tests/queries/test_real_views.py`, `test_a_char_column_takes_padded_text`.
 
 **Cost:** Such a column is copied once more in a `COPY`.

@@ -7,7 +7,7 @@
 
 **Fix:** Each follows PostgreSQL's rule.
 
-**Test:** `tests/test_types.py`, `test_an_empty_match_may_follow_a_longer_one`,
+**Test:** `tests/queries/test_types.py`, `test_an_empty_match_may_follow_a_longer_one`,
 `test_a_pattern_that_knows_lines_matches_within_them`, `test_the_last_flag_decides_whether_case_matters`,
 `test_fields_are_split_from_the_start_whichever_end_they_are_counted_from` and
 `test_a_value_at_a_buckets_edge_falls_where_postgresql_puts_it`.

@@ -8,6 +8,6 @@
 
 **Fix:** The dialect reads it, for comparisons with an array, from the cluster's second version on.
 
-**Test:** `test_pg_dump_can_choose_its_tables` in `tests/test_tools.py`.
+**Test:** `test_pg_dump_can_choose_its_tables` in `tests/clients/test_tools.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** No table inherits from another, so the word is left out before parsing. A view still refuses it, since its text is saved, and the last release's nodes must parse that too.
 
-**Test:** `only_before_a_table_means_that_table` in `crates/sql/tests/sql/clauses.rs`, and `test_pg_dump_can_choose_its_tables` in `tests/test_tools.py`.
+**Test:** `only_before_a_table_means_that_table` in `crates/sql/tests/sql/clauses.rs`, and `test_pg_dump_can_choose_its_tables` in `tests/clients/test_tools.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** `format_type` quotes the name, as PostgreSQL's does for a `bit` of any length.
 
-**Test:** `test_a_bit_string_is_named_so_that_postgresql_takes_any_length` in `tests/test_user_types.py`.
+**Test:** `test_a_bit_string_is_named_so_that_postgresql_takes_any_length` in `tests/queries/test_user_types.py`.
 
 **Cost:** The copy does not check the length, and nor does Deltrie.

@@ -12,6 +12,6 @@ Binding a foreign key by id, as a view is bound, was weighed on paper. It would 
 
 That left the text of an `EXCLUDE` constraint and a domain's default, which [a later fix](bug-new-definitions-were-patched-as-text.md) took in.
 
-**Test:** `tests/test_tools.py`, `test_pg_dump_restores_into_postgres_after_renames_and_drops`.
+**Test:** `tests/clients/test_tools.py`, `test_pg_dump_restores_into_postgres_after_renames_and_drops`.
 
 **Cost:** A rename parses every foreign key in the catalog.

@@ -8,6 +8,6 @@
 
 **Fix:** Both dependencies come from the binder. A relation that would mean something else in the current edition shows the option `edition`, which pg_dump keeps.
 
-**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/test_definitions.py`, and `test_pg_dump_keeps_the_meaning_of_the_first_edition`.
+**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/schemas/test_definitions.py`, and `test_pg_dump_keeps_the_meaning_of_the_first_edition`.
 
 **Cost:** PostgreSQL refuses that option, as it does our others.

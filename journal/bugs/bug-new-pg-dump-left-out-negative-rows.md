@@ -8,6 +8,6 @@
 
 **Fix:** pg_dump sets `row_security = off`, which in PostgreSQL asks for an error rather than for only some rows. Under it, a read of a table with negative rows now fails.
 
-**Test:** `test_pg_dump_fails_rather_than_leave_out_a_retraction_that_came_before_its_row` in `tests/test_tools.py`.
+**Test:** `test_pg_dump_fails_rather_than_leave_out_a_retraction_that_came_before_its_row` in `tests/clients/test_tools.py`.
 
 **Cost:** Each table without a primary key is first probed for negative counts. One that always has some can't be dumped by pg_dump.

@@ -8,6 +8,6 @@
 
 **Fix:** It keeps that number, and has a modifier by which `format_type` gives its own name. So have `hstore` and the other types of extensions.
 
-**Test:** `test_an_upgraded_cluster_and_its_copies_keep_the_rules` in `tests/test_pinned_tables.py`.
+**Test:** `test_an_upgraded_cluster_and_its_copies_keep_the_rules` in `tests/upgrades/test_pinned_tables.py`.
 
 **Cost:** PostgreSQL needs the extension to restore such a dump.

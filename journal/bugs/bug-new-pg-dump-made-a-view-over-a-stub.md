@@ -8,6 +8,6 @@
 
 **Fix:** `pg_depend` says that the upper view's rule needs the lower's.
 
-**Test:** `test_pg_dump_restores_a_view_that_groups_by_a_key_through_another` in `tests/test_definitions.py`.
+**Test:** `test_pg_dump_restores_a_view_that_groups_by_a_key_through_another` in `tests/schemas/test_definitions.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** An identity's sequence is the one that it draws from, and a dropped column takes all its sequences along. An ownership that would close such a loop is not listed. An exclusion is listed with an index, as a `UNIQUE` constraint is. The tester no longer excuses either.
 
-**Test:** Three histories in `tests/test_definitions.py`, from "a table that owns its domain's sequence" on.
+**Test:** Three histories in `tests/schemas/test_definitions.py`, from "a table that owns its domain's sequence" on.
 
 **Cost:** After pg_dump, the sequence of such a loop has no owner. So it is with PostgreSQL itself, where we ran the same statements. There pg_dump warns that it "could not resolve dependency loop", and puts `OWNED BY` before the table, where it fails.

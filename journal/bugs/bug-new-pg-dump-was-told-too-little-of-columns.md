@@ -8,6 +8,6 @@
 
 **Fix:** Such a column is listed as a plain one. The other two are listed.
 
-**Test:** `test_pg_dump_keeps_a_columns_default_and_precision` and its neighbour in `tests/test_carried_values.py`.
+**Test:** `test_pg_dump_keeps_a_columns_default_and_precision` and its neighbour in `tests/clients/test_carried_values.py`.
 
 **Cost:** That column comes back without its expression.

@@ -10,6 +10,6 @@
 
 **Still open:** PostgreSQL prints `FETCH FIRST (1) ROWS WITH TIES`, whose parentheses the parser refuses. We have not tried to rewrite them, since nodes of the last release must be able to parse a saved definition too.
 
-**Test:** `tests/test_printed_syntax.py`.
+**Test:** `tests/schemas/test_printed_syntax.py`.
 
 **Cost:** None.

@@ -7,5 +7,5 @@
 
 **Fix:** Both are errors, as in PostgreSQL.
 
-**Test:** `tests/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its cases are `an-infinity-may-be-outside-a-domain.slt`
+**Test:** `tests/queries/test_random_sql.py`, `test_what_was_found_stays_fixed`. Its cases are `an-infinity-may-be-outside-a-domain.slt`
 and `exp-may-underflow.slt`.

@@ -9,6 +9,6 @@
 **Fix:** Such strings are taken as numpy gives them. The other columns are refused with a `TypeError`.
 A model that attacked this found that we now took `np.array("abc")` for three letters, and two older faults: a unit such as `10s` lost its factor, and a masked array in a list its mask. All three are mended.
 
-**Test:** `test_numpys_bytes_are_not_cut_at_a_zero` and the two after it, in `tests/test_python_values.py`.
+**Test:** `test_numpys_bytes_are_not_cut_at_a_zero` and the two after it, in `tests/clients/test_python_values.py`.
 
 **Cost:** numpy's strings pass through Python's objects, which was not timed. numpy itself drops the zeros at the end of such a value, before we see it.

@@ -8,7 +8,7 @@
 
 **Fix:** Each list of the catalog is gathered by `budget::collect`, which checks after every item. Such a query thus takes turns like any other, and its timeout stops it. So does `pg_get_constraintdef`.
 
-**Test:** `test_queries_about_a_large_catalog_hold_up_no_write` in `tests/test_long_work.py`. Beside 13 s of such queries, the slowest write took 0.3 s, in a development build on a busy machine.
+**Test:** `test_queries_about_a_large_catalog_hold_up_no_write` in `tests/writes/test_long_work.py`. Beside 13 s of such queries, the slowest write took 0.3 s, in a development build on a busy machine.
 
 **Cost:** A reading of the clock for each value. Beyond 128 slow statements on a node, these too are now refused.
 

@@ -10,6 +10,6 @@
 
 With only the first of these, groups of 1 MiB still failed in two runs of six.
 
-**Test:** `test_long_texts_are_grouped_on_disk` and `test_a_large_deletion_may_join_its_rows_to_a_small_table` in `tests/test_large_rows.py`.
+**Test:** `test_long_texts_are_grouped_on_disk` and `test_a_large_deletion_may_join_its_rows_to_a_small_table` in `tests/memory/test_large_rows.py`.
 
 **Cost:** Rows with over 32 bytes of text come in smaller batches, and a very large sort merges in more passes. Neither was timed. Rows that are short at first and long later still get large batches.

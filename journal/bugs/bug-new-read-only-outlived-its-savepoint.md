@@ -7,4 +7,4 @@
 
 **Fix:** The mode ends with the savepoint.
 
-**Test:** `tests/test_transactions.py`, `test_read_only_that_is_set_after_a_savepoint_ends_with_it`.
+**Test:** `tests/transactions/test_transactions.py`, `test_read_only_that_is_set_after_a_savepoint_ends_with_it`.

@@ -10,7 +10,7 @@ were counted for each statement alone. So some such hold was in every vote.
 that far back already. No statement holds a time that was committed over ten minutes ago, plus the arrangement's `retain`.
 
 **Test:** `crates/node/src/read/holds.rs`, `statements_hold_a_past_time_only_where_it_is_still_kept` and
-`statements_that_take_turns_hold_one_time_for_ten_minutes_beyond_what_is_retained`, and `tests/test_readers.py`,
+`statements_that_take_turns_hold_one_time_for_ten_minutes_beyond_what_is_retained`, and `tests/subscriptions/test_readers.py`,
 `test_readers_of_a_retained_time_hold_no_history_of_other_tables`
 
 **Cost:** Clients that kept a time alive by reading it in turn get 72000 after ten minutes. They need `retain`.

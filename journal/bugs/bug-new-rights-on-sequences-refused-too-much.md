@@ -8,6 +8,6 @@
 
 **Fix:** Whoever may write a table may use the sequences that it owns. The old rule holds until the version is raised.
 
-**Test:** `test_a_table_takes_its_owners_inserts_after_an_administrator_has_added_a_serial` in `tests/test_hidden_values.py`. The second case needs the released program, and has no test here.
+**Test:** `test_a_table_takes_its_owners_inserts_after_an_administrator_has_added_a_serial` in `tests/security/test_hidden_values.py`. The second case needs the released program, and has no test here.
 
 **Cost:** None.

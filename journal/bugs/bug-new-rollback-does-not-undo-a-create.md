@@ -11,7 +11,7 @@ stayed too, and a `CREATE` committed the writes that were sent before it.
 other session can have written to what a rollback discards. A materialized view that waits is read as its query. `DROP PRODUCER`
 is refused after `BEGIN`.
 
-**Test:** `tests/test_creates.py`, `test_a_transaction_that_does_not_commit_leaves_nothing` and those after it.
+**Test:** `tests/schemas/test_creates.py`, `test_a_transaction_that_does_not_commit_leaves_nothing` and those after it.
 
 **Cost:** A program that creates in a transaction and never commits now keeps nothing, as in PostgreSQL, and producers and
 subscribers find a new table only after the commit. Until then each read of a new view costs what its query does. The view is

@@ -10,6 +10,6 @@
 
 Our first try numbered the rows anew for each subquery, which copied all the earlier ones. A model that attacked it found two calls of `nextval` refused, and seven random picks too complex.
 
-**Test:** `test_a_correlated_subquery_draws_anew_for_each_row` in `tests/test_sequence_calls.py`.
+**Test:** `test_a_correlated_subquery_draws_anew_for_each_row` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** Such a query sorts its outer rows, and runs the subquery for each, as PostgreSQL does. No materialized view can draw, so no plan of one changes.

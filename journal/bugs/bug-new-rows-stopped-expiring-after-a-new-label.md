@@ -8,6 +8,6 @@
 
 **Fix:** Each sweep takes the table from its own catalog.
 
-**Test:** `test_rows_go_on_expiring_after_an_enum_gets_a_new_label` in `tests/test_expiry.py`.
+**Test:** `test_rows_go_on_expiring_after_an_enum_gets_a_new_label` in `tests/views/test_expiry.py`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** One list gives the order, with schemas first (`Catalog::listed`). `CREATE SEQUENCE ... RESTART` takes any mark. A table that names a sequence is always printed from its form. As in PostgreSQL, an identity's sequence can't be given away, and a bound can't pass the next value.
 
-**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/test_definitions.py`, with its first three histories, and `test_a_change_that_no_statement_could_create_is_refused`.
+**Test:** `test_a_restart_and_every_copy_keep_the_meaning_of` in `tests/schemas/test_definitions.py`, with its first three histories, and `test_a_change_that_no_statement_could_create_is_refused`.
 
 **Cost:** Those two changes are now refused. An identity that has already lost its sequence is printed with `OWNS NO SEQUENCE`.

@@ -7,4 +7,4 @@ level outlasted the transaction. So did a local `default_transaction_read_only` 
 
 **Fix:** It sets only what it names.
 
-**Test:** `tests/test_postgres.py`, `test_session_characteristics_do_not_make_a_local_setting_last`
+**Test:** `tests/clients/test_postgres.py`, `test_session_characteristics_do_not_make_a_local_setting_last`

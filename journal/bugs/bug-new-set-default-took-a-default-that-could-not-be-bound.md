@@ -8,6 +8,6 @@
 
 **Fix:** Each new default is first bound as a new definition's is. `pg_get_serial_sequence` of a column without a sequence is refused there too.
 
-**Test:** `test_a_change_that_no_statement_could_create_is_refused` in `tests/test_definitions.py`.
+**Test:** `test_a_change_that_no_statement_could_create_is_refused` in `tests/schemas/test_definitions.py`.
 
 **Cost:** Such a statement now fails, as in PostgreSQL.

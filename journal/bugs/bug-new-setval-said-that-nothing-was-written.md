@@ -8,6 +8,6 @@
 
 **Fix:** Only `nextval` does so. `setval` gives 40003.
 
-**Test:** `tests/test_sequence_faults.py`.
+**Test:** `tests/schemas/test_sequence_faults.py`.
 
 **Cost:** None.

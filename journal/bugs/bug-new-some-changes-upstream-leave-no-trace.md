@@ -39,7 +39,7 @@ This holds however long ago the last look was, so the statistics and the rule fo
 
 The accounts could balance by chance, if a crash brings back just as many of others' old index entries as we have new rows, while as many of our older ones go. We have not made that happen.
 
-**Test:** `tests/test_postgres_source_traces.py`, which runs without statistics.
+**Test:** `tests/connectors/test_postgres_source_traces.py`, which runs without statistics.
 
 **Cost:** With partitions or filters, each look takes up to five more round trips, and four more while a partition's dead row is there. Finding new keys takes about 17, and they are saved in our catalog. While a source catches up, a filter's columns travel back. That was not timed.
 A source may reload for nothing if others' rows both come and go between two looks, or if a detached partition is dropped while a root is altered or the source is away.

@@ -11,6 +11,6 @@ Taking a later snapshot instead would be simpler, but consumers would miss the t
 
 A Kafka sink still ends past its quota, or after an upgrade that stops all nodes, and passes a time at which its view failed only with `merge = true`. The changes that it owes no longer exist then, or never did. To go on would skip them in silence.
 
-**Test:** `test_a_sink_whose_server_hangs_gets_an_outbox` and the next, in `tests/test_sink_outboxes.py`.
+**Test:** `test_a_sink_whose_server_hangs_gets_an_outbox` and the next, in `tests/connectors/test_sink_outboxes.py`.
 
 **Cost:** A sink whose transactions take over 10 s writes an outbox meanwhile, though it is not down.

@@ -8,6 +8,6 @@
 
 **Fix:** `pg_index` lists what was declared, with expressions and the predicate. The table has the name that `regclass` gives it.
 
-**Test:** `test_sqlalchemy_reflects_indexes_that_store_nothing` and the next in `tests/test_drivers.py`.
+**Test:** `test_sqlalchemy_reflects_indexes_that_store_nothing` and the next in `tests/clients/test_drivers.py`.
 
 **Cost:** None. An index's `DESC` and a key's `DEFERRABLE` are still not listed.

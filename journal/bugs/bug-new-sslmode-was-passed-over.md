@@ -8,6 +8,6 @@
 
 **Fix:** `postgres/connection_string.rs` splits the string by libpq's rules, and refuses it if the library still finds a mode. The library can't do it all, since it knows neither `verify-full` nor the files. The default is `require`, unless the socket's peer is a loopback address.
 
-**Test:** That file's unit tests. `test_what_a_connection_string_demands_is_obeyed` and `test_another_host_is_reached_without_tls_only_if_sslmode_says_so` in `tests/test_postgres_connections.py`.
+**Test:** That file's unit tests. `test_what_a_connection_string_demands_is_obeyed` and `test_another_host_is_reached_without_tls_only_if_sslmode_says_so` in `tests/connectors/test_postgres_connections.py`.
 
 **Cost:** A connector to another host without TLS needs `sslmode=disable` or `prefer`. `require` does not check the certificate, as in libpq.

@@ -9,6 +9,6 @@ answer in 20 s.
 **Fix:** After 0.75 s a node answers with the worker's last figures, marked `late`, and asks it no more until it has caught up.
 The console warns of it, and `drain` counts it as the largest worker.
 
-**Test:** `tests/test_stuck_workers.py`; the tests of late workers in `monitor/findings.rs` and `drain.rs`.
+**Test:** `tests/failures/test_stuck_workers.py`; the tests of late workers in `monitor/findings.rs` and `drain.rs`.
 
 **Cost:** The mark is a new field between nodes, in protocol 5.

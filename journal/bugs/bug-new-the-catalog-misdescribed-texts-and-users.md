@@ -8,7 +8,7 @@ columns of a table that has an `INTERVAL`.
 
 **Fix:** A table's columns have their declared types, and the rest is made from our own catalog. JDBC's test for a type of array is understood.
 
-**Test:** `tests/test_catalog_queries.py`, `test_the_catalog_shows_the_types_that_a_table_was_given` and
+**Test:** `tests/clients/test_catalog_queries.py`, `test_the_catalog_shows_the_types_that_a_table_was_given` and
 `test_the_catalog_describes_this_cluster_and_no_other`.
 
 **Cost:** None.

@@ -6,5 +6,5 @@
 
 **Fix:** It is trimmed by its bytes too.
 
-**Test:** `crates/consensus/tests/cluster/size.rs`, `a_few_large_commands_do_not_pile_up_in_the_log`; `tests/test_catalog.py`,
+**Test:** `crates/consensus/tests/cluster/size.rs`, `a_few_large_commands_do_not_pile_up_in_the_log`; `tests/schemas/test_catalog.py`,
 `test_large_changes_do_not_pile_up_in_the_log_and_a_node_that_missed_them_catches_up`.

@@ -8,6 +8,6 @@
 
 **Fix:** A run that follows one that has ended touches no users or rights. Names don't count, and those options do. The tie is made once the load has succeeded.
 
-**Test:** The last three of `tests/test_loading_again.py`, and the first of `tests/test_restore_runs.py`.
+**Test:** The last three of `tests/loading/test_loading_again.py`, and the first of `tests/backups/test_restore_runs.py`.
 
 **Cost:** The rights on what is created after a restore has ended must be granted by hand. If such a later run is itself interrupted, the next one does restore the rights.

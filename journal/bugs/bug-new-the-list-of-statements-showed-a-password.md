@@ -8,6 +8,6 @@
 
 **Fix:** It is.
 
-**Test:** `test_the_list_of_statements_hides_a_password_in_another_systems_syntax` in `tests/test_ways_past_rights.py`.
+**Test:** `test_the_list_of_statements_hides_a_password_in_another_systems_syntax` in `tests/security/test_ways_past_rights.py`.
 
 **Cost:** None.

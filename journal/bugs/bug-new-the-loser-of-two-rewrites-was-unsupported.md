@@ -8,6 +8,6 @@
 
 **Fix:** The conflict is looked for first, and the loser starts over, twice at most.
 
-**Test:** `test_two_rewrites_of_one_table_both_take_effect` in `tests/test_concurrent_migrations.py`.
+**Test:** `test_two_rewrites_of_one_table_both_take_effect` in `tests/schemas/test_concurrent_migrations.py`.
 
 **Cost:** The loser copies the table again.

@@ -6,4 +6,4 @@
 
 **Fix:** The test copies the evaluator from the node's greeting. What it sends afterwards, and what it demands, are as before.
 
-**Test:** That one, in `tests/test_noise_signed_in.py`.
+**Test:** That one, in `tests/security/test_noise_signed_in.py`.

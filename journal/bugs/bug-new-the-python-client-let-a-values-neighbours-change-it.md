@@ -8,6 +8,6 @@
 
 **Fix:** Each value goes in a form that keeps all of it, and the node converts it to the table's type or refuses it. Numbers of several scales go as text that is marked `NUMERIC`. We chose that over fetching the table's types, which `ALTER` would outdate while batches are queued. Rows are copied.
 
-**Test:** All of `tests/test_python_values.py`.
+**Test:** All of `tests/clients/test_python_values.py`.
 
 **Cost:** A copy of each batch, and a pass in Python over columns of objects; neither was measured. A node of an earlier release refuses decimals of several scales in one batch, unless their column is a `NUMERIC`.

@@ -8,6 +8,6 @@
 
 **Fix:** After two connections in a row are lost that way, pings get 8 s, and then 64 s. So one dead node is still left after a second.
 
-**Test:** `test_an_answer_crosses_a_link_on_which_pings_wait_behind_it` in `tests/test_python_client.py`.
+**Test:** `test_an_answer_crosses_a_link_on_which_pings_wait_behind_it` in `tests/clients/test_python_client.py`.
 
 **Cost:** The first two tries are wasted. A connection keeps its patience, and so is slower to leave a node that dies later.

@@ -6,6 +6,6 @@
 
 **Fix:** The crate `deltrie` names its program as the one to run by default.
 
-**Test:** `tests/test_documents.py`, `test_cargo_knows_which_program_the_readmes_demo_means`.
+**Test:** `tests/operations/test_documents.py`, `test_cargo_knows_which_program_the_readmes_demo_means`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** It asks for the SQL type.
 
-**Test:** `test_a_number_that_is_held_as_text_is_read_as_other_numbers_are` in `tests/test_files.py`.
+**Test:** `test_a_number_that_is_held_as_text_is_read_as_other_numbers_are` in `tests/loading/test_files.py`.
 
 **Cost:** Such a file now needs `--decimal-mark`.

@@ -8,6 +8,6 @@
 
 **Fix:** A column gets such a value's own offset, so the node refuses it as a date. The factor is multiplied in. A float is spelled as the node does, and is refused where that depends on the column's type.
 
-**Test:** The cases with `EVENING`, `DateOffset` and large floats in `tests/test_python_values.py`.
+**Test:** The cases with `EVENING`, `DateOffset` and large floats in `tests/clients/test_python_values.py`.
 
 **Cost:** A float such as `2.0**60` is refused beside a `Decimal` or a very large integer.

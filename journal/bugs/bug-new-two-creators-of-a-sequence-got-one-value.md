@@ -8,6 +8,6 @@
 
 **Fix:** A value drawn from its own sequence counts as a write.
 
-**Test:** `test_two_that_create_one_sequence_do_not_both_keep_its_first_value` in `tests/test_sequence_calls.py`.
+**Test:** `test_two_that_create_one_sequence_do_not_both_keep_its_first_value` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** The later one gets 40001.

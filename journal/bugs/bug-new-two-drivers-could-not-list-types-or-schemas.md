@@ -8,7 +8,7 @@ of columns, which sent it to the planner for tools, where a pattern has no escap
 
 **Fix:** Depth is measured on the tree, where arms lie side by side (`sql::statement::depth`). The engine is given such columns without their schema.
 
-**Test:** `crates/sql/tests/sql/limits.rs`, `the_arms_of_a_case_are_no_chain`, and `tests/test_drivers.py`,
+**Test:** `crates/sql/tests/sql/limits.rs`, `the_arms_of_a_case_are_no_chain`, and `tests/clients/test_drivers.py`,
 `test_sqlalchemy_reflects_tables_and_views`.
 
 **Cost:** None.

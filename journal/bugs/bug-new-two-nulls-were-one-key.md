@@ -8,6 +8,6 @@
 
 **Fix:** No definition proves a key that can have both. It is checked at every time, as consumers see it, and the sink stops if both are there. Another spelling for one of them would have changed keys that topics already have.
 
-**Test:** `test_jsons_null_and_sqls_are_one_key` in `tests/test_kafka_sink.py`.
+**Test:** `test_jsons_null_and_sqls_are_one_key` in `tests/connectors/test_kafka_sink.py`.
 
 **Cost:** Such a sink keeps two hashes of each row in memory, and reads its relation whenever it starts.

@@ -8,6 +8,6 @@
 
 **Fix:** From the cluster's second version they get the flag `i`. A refusal would have set existing views aside.
 
-**Test:** `test_citext_networks_and_other_spellings_mean_what_they_do_in_postgresql` in `tests/test_user_types.py`.
+**Test:** `test_citext_networks_and_other_spellings_mean_what_they_do_in_postgresql` in `tests/queries/test_user_types.py`.
 
 **Cost:** An upgrade builds such views again.

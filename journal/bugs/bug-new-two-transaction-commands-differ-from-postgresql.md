@@ -8,7 +8,7 @@ waits for the next transaction. Random scripts that were compared with PostgreSQ
 
 **Fix:** Both commands need a transaction block, and a transaction keeps the default that it found at its first statement.
 
-**Test:** `tests/test_creates.py`, `test_savepoints_and_default_modes_answer_as_in_postgresql`. In `tests/test_isolation.py`,
+**Test:** `tests/schemas/test_creates.py`, `test_savepoints_and_default_modes_answer_as_in_postgresql`. In `tests/transactions/test_isolation.py`,
 `test_serializable_allows_no_write_skew_however_it_is_set` relied on the second difference. It now sends a new default before the message
 that has `BEGIN`, or follows it with `COMMIT`.
 

@@ -7,4 +7,4 @@
 
 **Fix:** They count as memory for queries.
 
-**Test:** `tests/test_commits.py`, `test_answers_to_writes_that_nobody_reads_do_not_fill_the_node`.
+**Test:** `tests/transactions/test_commits.py`, `test_answers_to_writes_that_nobody_reads_do_not_fill_the_node`.

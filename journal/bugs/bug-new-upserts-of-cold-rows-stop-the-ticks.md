@@ -1,6 +1,6 @@
 # Upserts of rows on a slow disk stop the ticks
 
-**Found by:** a model that looked into why `tests/test_spilling.py` sometimes failed on a busy machine.
+**Found by:** a model that looked into why `tests/memory/test_spilling.py` sometimes failed on a busy machine.
 
 **Showed as:** A batch of 50,000 upserts into a table larger than memory got `UNAVAILABLE`.
 
@@ -12,7 +12,7 @@ At first a part took rows from every shard, and was meant to read for 0.6 s. One
 
 To let requests wait for a slow tick would still have stopped every other table. To stage whatever reads much, on any disk, would have made producers take turns on flash too.
 
-**Test:** `test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks` in `tests/test_spilling.py`. It now writes to another table meanwhile. It passed in 165 s with the disk slow throughout, and the disk is now slow for 20 s.
+**Test:** `test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks` in `tests/memory/test_spilling.py`. It now writes to another table meanwhile. It passed in 165 s with the disk slow throughout, and the disk is now slow for 20 s.
 
 **Cost:** A write of over 16 rows to a table that is partly on disk first asks the workers, and makes up to eight more reads for each. The table's other writers wait while a write is staged.
 

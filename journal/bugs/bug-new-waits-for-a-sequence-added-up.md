@@ -8,6 +8,6 @@
 
 **Fix:** Those who wait share the error of the one that asks. Both waits end when the statement is cancelled.
 
-**Test:** `test_statements_that_need_one_sequence_wait_for_a_failure_together` in `tests/test_sequences.py`.
+**Test:** `test_statements_that_need_one_sequence_wait_for_a_failure_together` in `tests/schemas/test_sequences.py`.
 
 **Cost:** A cancelled draw may skip values.

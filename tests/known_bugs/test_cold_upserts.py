@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.known import known_issue, known_outage
-from test_spilling import batch, node_with_slow_reads, write
+from harness.spilling import batch, node_with_slow_reads, write
 
 
 @known_issue

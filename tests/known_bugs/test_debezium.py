@@ -1,8 +1,8 @@
 """Events of Debezium's that can mean two things. They are written out here, after those of version 3.7.1."""
 
 from harness import eventually
+from harness.kafka_messages import logged_updates, node, read  # noqa: F401
 from harness.known import KnownIssue, certain_known_issue
-from test_kafka_decoding import logged_updates, node, read  # noqa: F401
 
 
 @certain_known_issue

@@ -6,9 +6,9 @@ import pyarrow as pa
 import pytest
 from harness import Producer, eventually
 from harness.faults import fill_disk, with_quota
+from harness.filling import BATCH_ROWS, TABLE, batch, write
 from harness.known import KnownIssue, known_issue
 from harness.network import in_namespace, shell
-from test_limits import BATCH_ROWS, TABLE, batch, write
 
 
 @known_issue

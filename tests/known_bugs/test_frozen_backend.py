@@ -6,8 +6,7 @@ import signal
 
 from harness import eventually
 from harness.known import KnownIssue, certain_known_issue
-from test_postgres_sink import node, server  # noqa: F401
-from test_sink_silence import WAITING, start
+from harness.postgres_sink import WAITING, node, server, start  # noqa: F401
 
 
 @certain_known_issue

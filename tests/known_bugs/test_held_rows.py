@@ -2,9 +2,9 @@
 
 import psycopg
 from harness import Producer
+from harness.documents import documents
 from harness.known import KnownIssue, known_issue
 from harness.memory import peak_mib
-from test_large_rows import documents
 
 
 @known_issue

@@ -2,9 +2,9 @@
 
 import time
 
+from harness.half_read import FILLER, ROWS, TABLE, HalfRead
 from harness.known import KnownIssue, known_issue
 from pyarrow import flight
-from test_interrupted_reads import FILLER, ROWS, TABLE, HalfRead
 
 
 @known_issue

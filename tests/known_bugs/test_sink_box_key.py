@@ -7,8 +7,8 @@ import contextlib
 
 from harness import eventually
 from harness.known import KnownIssue, certain_known_issue
+from harness.sinks import wait_delivered
 from harness.upstream import Upstream
-from test_sinks import wait_delivered
 
 
 @certain_known_issue

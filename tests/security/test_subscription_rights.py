@@ -1,0 +1,65 @@
+"""A subscription needs the rights for every version of a view that it reads, and quotes nothing beyond them."""
+
+import contextlib
+
+import psycopg
+import pytest
+from harness.users import connect, run
+from psycopg import errors
+
+
+@pytest.fixture
+def ann(cluster, db):
+    """Two connections of a user who may read `t` for now, and has a table of her own."""
+    run(db, "CREATE TABLE t (secret TEXT); INSERT INTO t VALUES ('1')")
+    run(db, "CREATE USER ann PASSWORD 'ann secret'; CREATE SCHEMA own; GRANT CREATE ON SCHEMA own TO ann")
+    run(db, "GRANT SELECT ON t TO ann")
+    with contextlib.ExitStack() as stack:
+        first, second = (stack.enter_context(contextlib.closing(connect(cluster[0], "ann"))) for _ in range(2))
+        run(first, "CREATE TABLE own.t (secret TEXT)")
+        yield first, second
+    run(db, "DROP SCHEMA own CASCADE; DROP USER ann")
+
+
+def ending(stream, script="SELECT 1"):
+    """The error that ends the cursor `c`, which must give the secret away neither before nor in that."""
+    with pytest.raises(psycopg.Error) as error:
+        run(stream, script)
+        for _ in range(15):
+            assert "hunter2" not in str(run(stream, "FETCH 100 FROM c"))
+    assert "hunter2" not in str(error.value)
+    return error.value
+
+
+def test_a_revoke_ends_a_subscription_to_a_view_that_was_replaced_while_it_ran(db, ann):
+    owner, stream = ann
+    run(owner, "CREATE MATERIALIZED VIEW own.v AS SELECT secret FROM own.t")
+    run(stream, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v; FETCH 100 FROM c")
+    run(owner, "CREATE OR REPLACE MATERIALIZED VIEW own.v AS SELECT secret FROM t")
+    run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2')")
+    assert isinstance(ending(stream), errors.InsufficientPrivilege)
+
+
+def test_a_view_that_is_replaced_after_a_revoke_does_not_open_its_history(db, ann):
+    owner, stream = ann
+    run(owner, "CREATE MATERIALIZED VIEW own.v WITH (retain = '1 hour') AS SELECT secret FROM t")
+    [(time,)] = run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2'); SELECT current_tick()")
+    run(owner, "CREATE OR REPLACE MATERIALIZED VIEW own.v WITH (retain = '1 hour') AS SELECT secret FROM own.t")
+    error = ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time}")
+    assert isinstance(error, errors.InsufficientPrivilege)
+
+
+def test_a_version_between_two_harmless_ones_quotes_no_hidden_value(db, ann):
+    owner, stream = ann
+    view = "CREATE OR REPLACE MATERIALIZED VIEW own.v WITH (retain = '1 hour') AS SELECT secret::int FROM "
+    [(time,)] = run(owner, f"{view} own.t; SELECT current_tick()")
+    run(owner, f"{view} t")
+    run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2')")
+    run(owner, f"{view} own.t")
+    ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time}")
+
+
+def test_a_subscription_to_a_plain_view_quotes_no_hidden_value(db, ann):
+    run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2')")
+    run(db, "CREATE VIEW v AS SELECT secret::int > 0 AS is_set FROM t; GRANT SELECT ON v TO ann")
+    assert ending(ann[0], "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v").sqlstate == "22P02"
