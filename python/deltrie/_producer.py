@@ -4,8 +4,7 @@ Each batch is numbered once, and kept until it is acknowledged. When a stream fa
 the same numbers, so each takes effect exactly once.
 
 It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from a node that
-was only paused. The cluster knows such a stream by its instance, except at its first version. There each stream that
-was never answered excuses a few such endings.
+was only paused. The cluster knows such a stream by its instance.
 """
 
 import collections
@@ -25,7 +24,6 @@ from ._nodes import Nodes, encode
 # A node recognises a producer's last 1,024 batches.
 _MAX_UNANSWERED_BATCHES = 1_000
 _MAX_UNANSWERED_BYTES = 64 << 20
-_EXCUSES_A_STREAM = 4
 _EXIT_POLL_S = 0.1
 
 
@@ -46,7 +44,6 @@ class Producer:
         self.saved, self.time = last["seq"], last.get("time")
         self._nodes = nodes
         self._command: dict[str, Any] = {"table": table, "producer": name, "instance": secrets.randbits(53)}
-        self._is_instance_known = False
         self._changed = threading.Condition()
         self._unanswered: collections.deque[pa.RecordBatch] = collections.deque()
         self._unanswered_bytes = 0
@@ -136,22 +133,14 @@ class Producer:
         return len(self._unanswered) < _MAX_UNANSWERED_BATCHES and self._unanswered_bytes < _MAX_UNANSWERED_BYTES
 
     def _run(self) -> None:
-        excuses = 0
         try:
             while schema := self._next_schema():
-                saved_before = self.saved
                 try:
                     with translated():
                         self._stream(schema)
-                except Superseded as failure:
-                    if excuses == 0 or self._is_instance_known:
-                        raise
-                    excuses -= 1
-                    self._nodes.move_on(failure)
                 except Error as failure:
                     if not isinstance(failure, Unavailable) and failure.status != "RESOURCE_EXHAUSTED":
                         raise
-                    excuses += _EXCUSES_A_STREAM if self.saved == saved_before else 0
                     self._nodes.move_on(failure)
         except Exception as error:  # noqa: BLE001 - The caller's thread raises it.
             with self._changed:
@@ -211,7 +200,6 @@ class Producer:
                     self._stop(Superseded("ABORTED", f"another producer of this name has saved batch {first_new}"))
                     break
                 self._nodes.note_progress()
-                self._is_instance_known = "instance" in acknowledgement
                 # Later streams mean the same columns, whatever is renamed.
                 self._command.setdefault("names_at", acknowledgement.get("names_at", acknowledgement["time"]))
                 self._command.setdefault("later_names", {}).update(acknowledgement.get("later_names", {}))

@@ -4,8 +4,7 @@
 //! batches go to another node under the same numbers, so each takes effect exactly once.
 //!
 //! It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from
-//! a node that was only paused. The cluster knows such a stream by its instance, except at its first version.
-//! There each stream that was never answered excuses a few such endings.
+//! a node that was only paused. The cluster knows such a stream by its instance.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -25,13 +24,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::evictions::unless;
-use super::{Client, Failure, SILENCE, Superseded, TIME_LIMIT};
+use super::{Client, Failure, SILENCE, TIME_LIMIT};
 
 /// A node recognises a producer's last 1,024 batches.
 const MAX_UNANSWERED_BATCHES: usize = 1_000;
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
-/// A node repeats a stream's claim to the name if a failure drops its tick.
-const EXCUSES_A_STREAM: u64 = 4;
 
 /// Hears what becomes of a producer's batches, each of which carries a `Tag`.
 pub trait Acknowledgements {
@@ -52,16 +49,6 @@ struct Answer {
     /// The names that its batch was the first to use, if their columns are newer than the producer.
     #[serde(default)]
     later_names: BTreeMap<String, u64>,
-    /// Set if the cluster tells our streams from a rival's.
-    instance: Option<u64>,
-}
-
-/// How far a stream came with taking the producer's name.
-#[derive(PartialEq)]
-enum Claim {
-    Unsent,
-    Requested,
-    Made,
 }
 
 pub struct Producer<A: Acknowledgements> {
@@ -71,8 +58,6 @@ pub struct Producer<A: Acknowledgements> {
     schema: SchemaRef,
     opening: FlightData,
     command: serde_json::Value,
-    /// How many more takeovers may be the work of its own old streams.
-    excuses: u64,
     listener: A,
     answered: Answer,
     unanswered: VecDeque<(FlightData, A::Tag)>,
@@ -92,7 +77,6 @@ impl<A: Acknowledgements> Producer<A> {
             name,
             schema,
             opening,
-            excuses: 0,
             listener,
             answered: Answer::default(),
             unanswered: VecDeque::new(),
@@ -116,20 +100,10 @@ impl<A: Acknowledgements> Producer<A> {
     /// is closed and all is answered.
     pub async fn run(mut self, mut input: mpsc::Receiver<(RecordBatch, A::Tag)>) -> Result<()> {
         loop {
-            let mut claim = Claim::Unsent;
-            let failure = match self.stream(&mut input, &mut claim).await {
+            let failure = match self.stream(&mut input).await {
                 Ok(()) => return Ok(()),
-                Err(Failure::Fatal(error))
-                    if error.is::<Superseded>() && self.excuses > 0 && self.answered.instance.is_none() =>
-                {
-                    self.excuses -= 1;
-                    Failure::Broken(error.to_string())
-                }
                 Err(Failure::Fatal(error)) => return Err(error.context(self.gave_up())),
-                Err(failure) => {
-                    self.excuses += if claim == Claim::Requested { EXCUSES_A_STREAM } else { 0 };
-                    failure
-                }
+                Err(failure) => failure,
             };
             if matches!(failure, Failure::Expired(_)) || self.progress.elapsed() >= TIME_LIMIT {
                 return Err(failure).context(self.gave_up());
@@ -143,18 +117,13 @@ impl<A: Acknowledgements> Producer<A> {
         format!("producer {} gave up", self.name)
     }
 
-    async fn stream(
-        &mut self,
-        input: &mut mpsc::Receiver<(RecordBatch, A::Tag)>,
-        claim: &mut Claim,
-    ) -> Result<(), Failure> {
+    async fn stream(&mut self, input: &mut mpsc::Receiver<(RecordBatch, A::Tag)>) -> Result<(), Failure> {
         let (outgoing, messages) = mpsc::channel(1);
         let descriptor = FlightDescriptor::new_cmd(self.command.to_string());
         outgoing.try_send(self.opening.clone().with_descriptor(descriptor)).expect("a new channel has room");
         let started = Instant::now();
         let mut flight = unless(self.client.until_evicted(started), self.client.flight()).await?;
         let request = self.client.request(ReceiverStream::new(messages));
-        *claim = Claim::Requested;
         let opening = async { Ok(timeout(SILENCE, flight.do_put(request)).await??) };
         let mut answers = unless(self.client.until_evicted(started), opening).await?.into_inner();
         let opened = Instant::now();
@@ -166,7 +135,6 @@ impl<A: Acknowledgements> Producer<A> {
                     let answer = answer?.ok_or_else(|| Failure::Broken("a node ended a producer's stream".to_owned()))?;
                     sent = usize::checked_sub(sent, 1).ok_or_else(|| anyhow!("an answer came for no batch"))?;
                     self.accept(&answer.app_metadata)?;
-                    *claim = Claim::Made;
                 }
                 // If the stream has ended, the answers say why.
                 Ok(permit) = outgoing.reserve(), if sent < self.unanswered.len() => {

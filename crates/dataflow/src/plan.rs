@@ -161,8 +161,6 @@ pub struct Plan {
     staged: BTreeMap<ArrangementId, (StagedSpans, Time)>,
     /// The weight that may still be derived, if that is limited.
     weight_left: Option<usize>,
-    /// Whether a lagging view stands still until its inputs can reach the latest time, as in a cluster of the first version.
-    pub awaits_current_inputs: bool,
 }
 
 impl Plan {

@@ -479,7 +479,7 @@ impl Worker {
             }
             (RoundId::Tick(time), Milestone::Ended) => {
                 view_states::leave_tick(round, arrangements);
-                rounds.background.schedule(time, &rounds.in_background, &self.plan, self.tuning, arrangements);
+                rounds.background.schedule(time, &rounds.in_background, self.tuning, arrangements);
                 rounds.background.end_tick(time, round.allowance.longest_step);
                 let previous = std::mem::replace(&mut self.time, time);
                 let ended = rounds.foreground.take().filter(Round::may_be_reopened);
@@ -496,7 +496,7 @@ impl Worker {
             }
             (_, Milestone::Ended) => {
                 rounds.foreground = None;
-                rounds.background.rebuild(self.time, &self.plan, self.tuning, arrangements);
+                rounds.background.rebuild(self.time, self.tuning, arrangements);
                 self.is_settled = true;
                 self.events.push_back(Event::Loaded);
                 self.events.extend((!rounds.background.is_rebuilding()).then_some(Event::Rebuilt));

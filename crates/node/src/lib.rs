@@ -30,7 +30,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use repr::Version;
 use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 
 pub use crate::core::in_place;
@@ -126,10 +128,23 @@ impl Node {
 
     /// A catalog with every change that was confirmed before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
-        match self.0.core.if_confirmed_at_once(|progress| progress.catalog.clone()) {
-            Some(catalog) => Ok(catalog),
-            None => Ok(self.0.core.latest().await?.catalog),
+        loop {
+            let catalog = match self.0.core.if_confirmed_at_once(|progress| progress.catalog.clone()) {
+                Some(catalog) => catalog,
+                None => self.0.core.latest().await?.catalog,
+            };
+            if catalog.version() >= Version::OLDEST {
+                return Ok(catalog);
+            }
+            self.leave_earlier_version().await?;
         }
+    }
+
+    /// Raises the version of a cluster that an earlier release has stopped. No node needs to be asked, since only those
+    /// connect that have [`Version::OLDEST`].
+    fn leave_earlier_version(&self) -> BoxFuture<'_, Result<()>> {
+        let raise = |catalog: &Catalog| Ok(catalog.raise_version(Version::OLDEST));
+        Box::pin(async move { self.commit_change(None, None, raise).await.map(drop) })
     }
 
     /// The catalog that the generation began with, if that was at `time` or later and it has committed nothing, as far as this
@@ -170,6 +185,11 @@ impl Node {
                 write.ready().await?;
             }
             let (latest, altered) = self.draft_change(&change).await?;
+            // A `DROP` that is to let recovery finish can't wait for that.
+            if latest.ticking && altered.catalog.as_ref().is_some_and(|changed| changed.version() < Version::OLDEST) {
+                self.leave_earlier_version().await?;
+                continue;
+            }
             if let Some(changed) = &altered.catalog {
                 self.0.serving.spare_backlogs(&latest.catalog, changed).await?;
             }

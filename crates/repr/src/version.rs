@@ -9,10 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// Only builds of one protocol can be mixed, or use each other's saved views. It is raised for a change that can't wait
 /// for a [`Version`], and that release is installed with all nodes stopped.
-pub const PROTOCOL: u32 = 9;
-
-/// Tests change the last byte in a copy of the program, which saves them a second build. See [`Version::REHEARSED`].
-static REHEARSAL_MARK: [u8; 29] = *b"rehearses the next version: 0";
+pub const PROTOCOL: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u32);
@@ -22,10 +19,12 @@ impl Version {
     pub const FIRST: Self = Self(1);
     /// Mends the first one's wrong results, and what it failed to check between nodes.
     pub const SECOND: Self = Self(2);
-    /// The oldest that this build still has the code for.
-    pub const OLDEST: Self = Self::FIRST;
-    pub const NEWEST: Self = Self::SECOND;
-    /// Stands in for the next version in tests. It differs in one message, and in the results of `initcap`.
+    pub const THIRD: Self = Self(3);
+    /// The oldest that this build acts as. A cluster that was stopped at an earlier one is raised to it before it is used.
+    pub const OLDEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::THIRD;
+    /// Stands in for the next version in tests. It differs in the results of `initcap`.
+    #[cfg(debug_assertions)]
     pub const REHEARSED: Self = Self(Self::NEWEST.0 + 1);
 }
 
@@ -41,8 +40,12 @@ impl Versions {
 
     /// Those that this build can act as.
     pub fn of_this_build() -> Self {
-        let rehearses = std::hint::black_box(&REHEARSAL_MARK).ends_with(b"1");
-        Self { oldest: Version::OLDEST, newest: if rehearses { Version::REHEARSED } else { Version::NEWEST } }
+        // Tests change the last byte in a copy of the program, which saves them a second build. No release has it.
+        #[cfg(debug_assertions)]
+        if std::hint::black_box(b"rehearses the next version: 0").ends_with(b"1") {
+            return Self { oldest: Version::OLDEST, newest: Version::REHEARSED };
+        }
+        Self { oldest: Version::OLDEST, newest: Version::NEWEST }
     }
 
     pub fn contains(self, version: Version) -> bool {

@@ -51,16 +51,10 @@ pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
     }
 }
 
-/// A cluster is founded at the oldest version. This keeps its first clients from seeing that, by not waiting for the next review.
-pub async fn settle_new_cluster(node: &Node) {
-    if node.known_catalog().is_unused() {
-        _ = Box::pin(raise_version(node)).await;
-    }
-}
-
 /// A node that is away may still have an old build, so it must first return or be drained.
 async fn raise_version(node: &Node) -> Result<()> {
-    if node.known_catalog().version() == Versions::of_this_build().newest {
+    let newest = Versions::of_this_build().newest;
+    if node.known_catalog().version() == newest || node.catalog().await?.version() == newest {
         return Ok(());
     }
     let members = node.peers();

@@ -18,6 +18,7 @@ mod network;
 mod number;
 mod number_template;
 mod parts;
+#[cfg(debug_assertions)]
 mod rehearsal;
 mod series;
 mod text;
@@ -56,7 +57,10 @@ const SECTIONS: [(&str, &[Builtin]); 11] = [
 /// Those that a statement may call.
 fn callable() -> impl Iterator<Item = &'static Builtin> {
     let documented = SECTIONS.iter().flat_map(|(_, functions)| *functions);
-    rehearsal::FUNCTIONS.iter().chain(json_containment::FUNCTIONS).chain(documented).chain(for_tools::FUNCTIONS)
+    let all = json_containment::FUNCTIONS.iter().chain(documented).chain(for_tools::FUNCTIONS);
+    #[cfg(debug_assertions)]
+    let all = rehearsal::FUNCTIONS.iter().chain(all);
+    all
 }
 
 #[derive(Clone, Copy)]

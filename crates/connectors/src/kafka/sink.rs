@@ -10,7 +10,6 @@ mod writer;
 
 use arrow::array::RecordBatch;
 use node::Time;
-use repr::Version;
 use sql::{Connector, ConnectorObject, Result, System};
 
 pub(super) use self::ends::Ends;
@@ -59,9 +58,7 @@ pub async fn check(new: &New) -> Result<Checked> {
         // The brokers thus judge the user's rights and `transaction_seconds`. It fences only a sink that is to be replaced.
         writer.call(|writer| writer.check_transactions()).await?;
         notes.extend(origin.notes());
-        notes.extend(
-            (catalog.version() >= Version::SECOND).then(|| Spread { partitions, is_by_spelling: false }.note()),
-        );
+        notes.extend([Spread { partitions, is_by_spelling: false }.note()]);
     }
     notes.extend(replaces.then(|| (Connector::REPLACES_NOTE.into(), topic.clone())));
     notes.extend([sink::quota_note(&new.options)?, (topic_note, topic)]);

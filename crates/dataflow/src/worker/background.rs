@@ -14,7 +14,6 @@ use repr::{ArrangementId, RoundId, Time};
 
 use crate::fault::Result;
 use crate::linear::Clock;
-use crate::plan::Plan;
 use crate::round::{Links, Progress, Round};
 use crate::shards::{Arrangements, ViewState};
 use crate::tuning::Tuning;
@@ -86,9 +85,9 @@ impl Background {
     }
 
     /// Schedules the rounds that a generation begins with.
-    pub fn rebuild(&mut self, start: Time, plan: &Plan, tuning: Tuning, arrangements: &mut Arrangements) {
+    pub fn rebuild(&mut self, start: Time, tuning: Tuning, arrangements: &mut Arrangements) {
         self.start = start;
-        self.schedule(start, &BTreeSet::new(), plan, tuning, arrangements);
+        self.schedule(start, &BTreeSet::new(), tuning, arrangements);
         self.tasks.iter_mut().for_each(|task| task.round.is_rebuild = true);
     }
 
@@ -99,7 +98,6 @@ impl Background {
         &mut self,
         now: Time,
         busy: &BTreeSet<ArrangementId>,
-        plan: &Plan,
         tuning: Tuning,
         arrangements: &mut Arrangements,
     ) {
@@ -117,7 +115,7 @@ impl Background {
             let upper = match (shards.frontier, inputs.iter().map(goal).fold(Some(now), Option::min)) {
                 (Some(frontier), _) if !shards.backfills.is_empty() => frontier,
                 (_, Some(goal)) if goal == now => now,
-                (Some(frontier), Some(goal)) if goal > frontier && !plan.awaits_current_inputs => goal,
+                (Some(frontier), Some(goal)) if goal > frontier => goal,
                 _ => continue,
             };
             let awaited = inputs.iter().filter_map(|input| scheduled.get(input)).map(|(round, _)| *round).collect();

@@ -79,7 +79,7 @@ impl Worker {
             Progress::Moved => {}
             Progress::Done(_) if *phase == Phase::Telling => {
                 view_states::leave_tick(round, arrangements);
-                rounds.background.schedule(self.time, &rounds.in_background, &self.plan, self.tuning, arrangements);
+                rounds.background.schedule(self.time, &rounds.in_background, self.tuning, arrangements);
                 rounds.background.end_tick(self.time, round.allowance.longest_step);
                 round.await_all(&rounds.links);
                 *phase = Phase::Confirming;

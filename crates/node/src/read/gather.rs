@@ -16,7 +16,7 @@ use dataflow::{HotKeys, Origin};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use repr::{ArrangementId, Generation, HashRange, HashRanges, Time, Version};
+use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use sql::budget::Kept;
 use sql::{Relation, Result, Scan, SignedStream, SqlState};
 
@@ -24,7 +24,7 @@ use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
 use super::parts::{Attempt, Part};
-use super::protocol::{Fetch, Pass, Rows, Span, Spines, Subject, Want, homes};
+use super::protocol::{FETCH, Fetch, Pass, Rows, Span, Spines, Subject, Want, homes};
 use super::ticks;
 use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
@@ -284,7 +284,7 @@ impl Serving {
                 let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_ROUTED_KEYS);
                 let key_hashes =
                     if hot.is_empty() && has_few_keys { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
-                let want = Want::Scan(scan.encode()?.into(), hot.clone(), pass);
+                let want = Want::Scan(scan.encode()?.into(), hot.clone(), pass, Spines::Both);
                 // A filter's rows may be far apart, and a query with a `LIMIT` may need only the first.
                 let may_trickle = scan.condenses() && !scan.is_summarized() && pass == Pass::Own;
                 let uncounted = match scan.keys() {
@@ -492,18 +492,16 @@ impl Serving {
             let catalog_version = self.core.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
             let want = match want {
-                Want::Scan(scan, hot, pass) if self.network.version() >= Version::SECOND => {
-                    Want::CountedScan(scan, hot, pass, attempt.spines())
-                }
+                Want::Scan(scan, hot, pass, _) => Want::Scan(scan, hot, pass, attempt.spines()),
                 want => want,
             };
             let max_held_bytes = if uncounted == Uncounted::PassOn { 0 } else { MAX_HELD_BYTES };
             let can_ask_in_order =
-                uncounted == Uncounted::HoldOrAskInOrder && matches!(want, Want::CountedScan(.., Spines::Both));
+                uncounted == Uncounted::HoldOrAskInOrder && matches!(want, Want::Scan(.., Spines::Both));
             let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, want };
             let (mut has_sent_rows, mut heard, mut last_heard) = (false, false, Instant::now());
             let (mut held, mut uncounted_bytes) = (Vec::new(), 0);
-            let mut items = self.send_fetch(&owner, fetch);
+            let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
             let began = failing_since.unwrap_or(last_heard);
             let link_failed = |error: &exchange::Error| {
                 if began.elapsed() >= MAX_UNREACHABLE && matches!(error, exchange::Error::Unreachable { .. }) {

@@ -18,7 +18,6 @@ mod owner;
 mod parts;
 mod protocol;
 mod registry;
-mod rehearsal;
 mod relay;
 mod selection;
 mod sieve;

@@ -53,7 +53,6 @@ const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 pub fn serve(serving: &Arc<Serving>) {
     let (fetching, polling) = (serving.clone(), serving.clone());
     serving.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
-    super::rehearsal::serve(serving);
     serving.network.serve(POLL, move |_, poll| {
         polling.clone().answer_poll(poll).map(|answers| answers?.map(Bundle::of).transpose())
     });
@@ -112,7 +111,7 @@ impl Serving {
         want: &Want,
     ) -> Result<(Vec<(Reader, HashRanges)>, Option<Loan>)> {
         let readers = self.readers(subject, wanted, through).await?;
-        let (Want::Scan(scan, ..) | Want::CountedScan(scan, ..)) = want else { return Ok((readers, None)) };
+        let Want::Scan(scan, ..) = want else { return Ok((readers, None)) };
         let row_bytes = readers.iter().map(|(reader, _)| reader.widest_row_bytes()).max().unwrap_or(0);
         if row_bytes <= MAX_UNCHARGED_BYTES {
             return Ok((readers, None));
@@ -132,7 +131,7 @@ impl Serving {
         }
     }
 
-    pub(super) fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
+    fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
         let Fetch { subject, key_hashes, span, want } = fetch;
         let answer = async_stream::try_stream! {
             let (readers, loan) = {
@@ -150,7 +149,6 @@ impl Serving {
             if !matches!(want, Want::Complete) {
                 check_history(&readers, span.oldest())?;
             }
-            let counted = if let Want::CountedScan(.., spines) = want { Some(spines) } else { None };
             match want {
                 Want::Complete => {}
                 Want::NoErrors => {
@@ -199,7 +197,7 @@ impl Serving {
                         }
                     }
                 }
-                Want::Scan(scan, expected, pass) | Want::CountedScan(scan, expected, pass, _) => {
+                Want::Scan(scan, expected, pass, spines) => {
                     let (budget, _stop) = Budget::until_dropped();
                     let scan = Arc::new(self.decode(scan, &budget).await?);
                     let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
@@ -208,9 +206,8 @@ impl Serving {
                         return;
                     }
                     let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_COUNTED_KEYS);
-                    let counted = counted.filter(|spines| has_few_keys || *spines != Spines::Both);
-                    let counted = counted.filter(|_| scan.selects_the_same_rows());
-                    let mut way = counted.map_or(Way::Uncounted, Way::Counted);
+                    let can_count = (has_few_keys || spines != Spines::Both) && scan.selects_the_same_rows();
+                    let mut way = if can_count { Way::Counted(spines) } else { Way::Uncounted };
                     if pass == Pass::Shared && !way.is_in_order() && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
                         let mut sharing = pin!(self.share_a_pass(scan.clone(), span.through, key_hashes.clone(), readers.clone()));
                         way = loop {

@@ -106,7 +106,8 @@ pub enum Want {
     /// That, and that it has no error rows.
     NoErrors,
     /// The rows of an encoded scan, provided that these are the hot ones among its keys. If not, which are.
-    Scan(Bytes, HotKeys, Pass),
+    /// They are of these spines, and come as [`Rows::Counted`] where that can be done.
+    Scan(Bytes, HotKeys, Pass, Spines),
     /// A producer's saved batches.
     Saved(String),
     /// The time of the last tick.
@@ -117,8 +118,6 @@ pub enum Want {
     LastNumbers,
     /// One of the rows that make it fail, if one can be named.
     FailingRow,
-    /// As [`Self::Scan`], but of these spines, and as [`Rows::Counted`] where that can be done. From the second version on.
-    CountedScan(Bytes, HotKeys, Pass, Spines),
 }
 
 /// Which of an arrangement's rows are wanted. Those of one spine are given in batch order.
@@ -238,15 +237,8 @@ mod tests {
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {
-        // The first version's one form that the maker of samples passes over.
-        let shared = [1, 2, 3, 1, 52, 1, 5, 6, 1, 7, 8, 1, 2, 1, 10, 1, 11, 12, 13, 14, 1];
-        assert!(matches!(postcard::from_bytes(&shared), Ok(Fetch { want: Want::Scan(.., Pass::Shared), .. })));
-        let fields = "fetch: subject= generation= 1 catalog_version= 2 arrangement= 3 name= 4 key_hashes= first= 5 last= 6 \
-                      span= after= 7 through= 8 sees_staged= 9 want= Scan 10 splits= key_hash= 11 from= 12 until= 13 \
-                      salt_bits= 14 Shared";
         samples::Samples::default()
             .of::<Fetch>("fetch")
-            .bytes(fields, &shared)
             .of::<Result<Option<Rows>>>("rows")
             .of::<Poll>("poll")
             .of::<Bundle>("bundle")

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Checkpoints, NodeId, Owner, Shard};
-use repr::{HashRange, Version};
+use repr::HashRange;
 use tokio::task::JoinSet;
 
 use super::mirror::Wanted;
@@ -115,7 +115,6 @@ fn needs_ticks(core: &Replication, shard: &Shard, me: NodeId, urgency: Urgency) 
     urgency != Urgency::Move
         && shard.replica_on(me).is_some_and(|copy| !copy.whole)
         && core.keeping.lock().entered.elapsed() >= MAX_WAIT_FOR_CHECKPOINT
-        && core.network.version() >= Version::SECOND
         && !core.disk_usage().is_short()
 }
 

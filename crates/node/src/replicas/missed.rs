@@ -18,7 +18,6 @@ use super::Replication;
 use super::supply::{PAGE_BYTES, TIMEOUT};
 use crate::core::{LocalTopology, blocking};
 
-/// Only from the cluster's second version on.
 const LOG: Streaming<(Generation, Gap), Result<Item, String>> = Streaming::new("node.missed-ticks");
 
 #[derive(Serialize, Deserialize)]

@@ -451,7 +451,6 @@ fn plan_of(catalog: &Catalog) -> Arc<Plan> {
     let mut plan = Plan::clone(&catalog.plan());
     saved::add_to(&mut plan);
     ticks::add_to(&mut plan);
-    plan.awaits_current_inputs = catalog.version() < repr::Version::SECOND;
     Arc::new(plan)
 }
 

@@ -308,7 +308,6 @@ impl Admission {
         let Some((generation, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
         self.locks.claims = catalog.claims().collect();
-        self.locks.holders_pass_all = catalog.version() < repr::Version::SECOND;
         let mut granted = self.follow(tick, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
@@ -399,8 +398,13 @@ impl Admission {
             && let Some((request @ Number { number, .. }, _)) = self.ask(Asked::Lock)
         {
             write.turn = Some(number);
-            let turn =
-                BroadcastCommand::Lock { number, aim: Aim::Turn, wanted: write.lock_set(), if_locked: IfLocked::Wait };
+            let turn = BroadcastCommand::Lock {
+                number,
+                aim: Aim::Turn,
+                wanted: write.lock_set(),
+                if_locked: IfLocked::Wait,
+                claimant: None,
+            };
             self.unsent_turns.push((request, turn));
         }
     }
@@ -525,15 +529,9 @@ impl Admission {
                         });
                     }
                 }
-                Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) => {
+                Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked, claimant }) => {
                     let ticket = Ticket { node: *from, number };
-                    self.request(Request { ticket, aim, wanted, if_locked, claimant: None }, me);
-                }
-                Ok(BroadcastCommand::OfClaimant { claimant, lock }) => {
-                    if let Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) = postcard::from_bytes(&lock) {
-                        let ticket = Ticket { node: *from, number };
-                        self.request(Request { ticket, aim, wanted, if_locked, claimant: Some(claimant) }, me);
-                    }
+                    self.request(Request { ticket, aim, wanted, if_locked, claimant }, me);
                 }
                 Ok(BroadcastCommand::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });

@@ -20,7 +20,7 @@ pub enum Purpose {
     TakeOver,
     /// They may start again at once.
     Trim,
-    /// Only those of the same instance, which is one run of a client, may come back. From the second version on.
+    /// Only those of the same instance, which is one run of a client, may come back.
     TakeOverAs(u64),
 }
 
@@ -44,6 +44,8 @@ pub enum BroadcastCommand {
         aim: Aim,
         wanted: LockSet,
         if_locked: IfLocked,
+        /// The transaction's staged write, if that has claimed tables.
+        claimant: Option<sql::Staging>,
     },
     /// Withdraws that request, or ends the lock that it made.
     Unlock {
@@ -54,11 +56,6 @@ pub enum BroadcastCommand {
         number: u64,
         table: repr::RelationId,
         keys: std::collections::BTreeSet<u64>,
-    },
-    /// An encoded `Lock` of a transaction whose staged write has claimed tables. It is sent from [`repr::Version::SECOND`] on.
-    OfClaimant {
-        claimant: sql::Staging,
-        lock: Vec<u8>,
     },
 }
 

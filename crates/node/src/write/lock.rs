@@ -153,19 +153,13 @@ impl Ingest {
         if !needs_renewal && lock.as_mut().is_some_and(|lock| lock.take_at_once(&wanted)) {
             return Ok(());
         }
-        let knows_holdings = self.core.progress.borrow().catalog.version() >= repr::Version::SECOND;
-        let first = first.filter(|_| knows_holdings).map(|first| first.number().number);
+        let first = first.map(|first| first.number().number);
         let aim = lock.as_mut().map_or(first.map_or(Aim::NewLock, Aim::Beside), Lock::next_aim);
         let asked = Instant::now();
         let latest = Mutex::new(None);
         let delay = || self.admission.lock().delay_of(*latest.lock());
-        let command = |number| {
-            let lock = BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked };
-            match claimant.filter(|_| knows_holdings && if_locked == IfLocked::Wait) {
-                Some(claimant) => BroadcastCommand::OfClaimant { claimant, lock: lock.encode().into() },
-                None => lock,
-            }
-        };
+        let claimant = claimant.filter(|_| if_locked == IfLocked::Wait);
+        let command = |number| BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked, claimant };
         let mut request = self.core.patiently_in_queue(self.request_lock(command, &latest), delay).await??;
         request.needs_release = lock.is_none();
         let number = request.number;

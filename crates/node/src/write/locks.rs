@@ -43,7 +43,7 @@ pub enum Aim {
     Turn,
     /// As `Extend`. If nobody else has or awaits any of a table, the lock is then [escalated](super::escalation) there.
     Escalate(u64),
-    /// As `NewLock`, for the transaction that has the same node's lock of that number. From [`repr::Version::SECOND`] on.
+    /// As `NewLock`, for the transaction that has the same node's lock of that number.
     Beside(u64),
 }
 
@@ -141,8 +141,6 @@ pub struct Locks {
     delays: BTreeMap<Ticket, Delay>,
     /// The tables that staged writes have claimed, as the tick's catalog says. No lock on them is granted.
     pub claims: BTreeMap<RelationId, Staging>,
-    /// As in [`repr::Version::FIRST`]. All nodes must grant alike.
-    pub holders_pass_all: bool,
 }
 
 impl Locks {
@@ -190,9 +188,6 @@ impl Locks {
 
     /// Whether `request` may go before those of the `queue` that are `ahead` of it, and want some of the same.
     fn may_pass(&self, request: &Request, ahead: &[&Request], queue: &[Request]) -> bool {
-        if self.holders_pass_all {
-            return request.extends();
-        }
         let ahead_of = |it: &Request| &queue[..queue.iter().position(|other| other.ticket == it.ticket).unwrap_or(0)];
         let mut rivals = ahead.iter().filter(|rival| rival.wanted.overlaps(&request.wanted));
         request.holdings().next().is_some()

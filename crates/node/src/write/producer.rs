@@ -13,7 +13,7 @@ use std::time::SystemTime;
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
-use repr::{Time, Version};
+use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
@@ -67,7 +67,6 @@ pub struct Producer {
 impl Producer {
     /// As [`Node::producer`]. An older stream of the same `instance` is told to try again, and not to stop.
     pub async fn claim(node: &Node, name: &str, instance: Option<u64>, permission: Permission) -> Result<Self> {
-        let instance = instance.filter(|_| node.known_catalog().version() >= Version::SECOND);
         let purpose = instance.map_or(Purpose::TakeOver, Purpose::TakeOverAs);
         let producer = Self::claim_for(purpose, node.0.ingest.clone(), name, permission).await?;
         Ok(Self { node: Some(node.clone()), ..producer })

@@ -94,15 +94,14 @@ impl Relation {
     }
 }
 
-/// Fails unless this build can act as the `version` that `subject` has.
+/// Fails unless this build knows the `version` that `subject` has.
 pub(super) fn require_version(subject: impl std::fmt::Display, version: Version) -> Result<()> {
-    let Versions { oldest, newest } = Versions::of_this_build();
-    let remedy = match version {
-        _ if version > newest => format!("only up to {newest}; install a newer release on this node"),
-        _ if version < oldest => format!("only from {oldest}; first upgrade to a release that has both"),
-        _ => return Ok(()),
-    };
-    Err(Error::new(WRONG_BUILD, format!("{subject} has version {version}, and this build has {remedy}")))
+    let newest = Versions::of_this_build().newest;
+    if version <= newest {
+        return Ok(());
+    }
+    let what = format!("{subject} has version {version}, and this build has only up to {newest}");
+    Err(Error::new(WRONG_BUILD, format!("{what}; install a newer release on this node")))
 }
 
 #[cfg(test)]

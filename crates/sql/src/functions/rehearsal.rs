@@ -1,4 +1,4 @@
-//! The function whose results differ in [`Version::REHEARSED`]. It also shows how to change one.
+//! The function whose results differ in [`Version::REHEARSED`]. It also shows how to change one. No release has it.
 
 use std::borrow::Cow;
 

@@ -14,7 +14,6 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use futures::TryStreamExt;
 use lz4_flex::frame::FrameEncoder;
 use node::{Node, Position, PositionWriter, Start, Time};
-use repr::Version;
 use sql::{DIFF, Error, Result, Role, Scan, System};
 
 use super::{EXTENT_NUMBER, Extent, Feed, Outbox, Piece, gone};
@@ -83,11 +82,7 @@ fn is_behind(node: &Node, sink: u64) -> bool {
             || Options::resolve(&connector.options, &catalog).and_then(|it| it.flag("merge")) == Ok(true)
     };
     node.known_time().0.saturating_sub(position.0) > MAX_USUAL_LAG_MS
-        && if needs_first_snapshot(node, sink, position) {
-            is_down && catalog.version() >= Version::SECOND
-        } else {
-            is_down || !merges()
-        }
+        && (is_down || !needs_first_snapshot(node, sink, position) && !merges())
 }
 
 /// Whether a sink at `position` may yet have to deliver its relation as that was at the sink's creation.

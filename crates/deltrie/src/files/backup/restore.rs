@@ -42,17 +42,14 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let cluster = remote.cluster().await?;
     let mut client = cluster.client(0);
     require_administer(&mut client).await?;
-    let own_version = remote.version().await?;
-    crate::files::restore::require_version(version, own_version)?;
+    crate::files::restore::require_version(version, remote.version().await?)?;
     let is_foreign = |present: &Definition| relations.iter().all(|relation| relation.name != present.name);
     if let Some(Definition { name, .. }) = definitions(&mut client).await?.into_iter().find(is_foreign) {
         bail!("the cluster is not empty, as it has \"{name}\", so nothing was restored");
     }
     check(&location, &pieces).await.with_context(|| format!("nothing of the backup of time {time} was restored"))?;
     // Before any table is created, so that none has a time at which a subscriber of the original could resume.
-    if own_version >= repr::Version::SECOND {
-        client.act_anywhere("restore times", original).await.context("cannot set this cluster's times apart")?;
-    }
+    client.act_anywhere("restore times", original).await.context("cannot set this cluster's times apart")?;
 
     let mut definitions = Vec::from_iter(relations.iter().map(definition));
     separate_loads(&mut producers, &mut definitions);
