@@ -77,7 +77,7 @@ def test_a_column_keeps_the_type_that_the_first_version_stored_it_as(tmp_path):
     folder = unpack(namesakes.ARCHIVE, tmp_path)[0]
     for _ in range(2):
         with running(folder, namesakes.PORT) as node:
-            eventually(lambda: node.status()["version"] == 2)
+            eventually(lambda: node.status()["version"] > 2)
             assert node.sql("SELECT * FROM shop.a, shop.b") == [("7", 7)]
 
 

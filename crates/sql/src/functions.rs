@@ -57,7 +57,7 @@ const SECTIONS: [(&str, &[Builtin]); 11] = [
 /// Those that a statement may call.
 fn callable() -> impl Iterator<Item = &'static Builtin> {
     let documented = SECTIONS.iter().flat_map(|(_, functions)| *functions);
-    let all = json_containment::FUNCTIONS.iter().chain(documented).chain(for_tools::FUNCTIONS);
+    let all = documented.chain(for_tools::FUNCTIONS);
     #[cfg(debug_assertions)]
     let all = rehearsal::FUNCTIONS.iter().chain(all);
     all
@@ -163,6 +163,7 @@ impl Builtin {
     }
 
     /// Put it before the entry that it replaces, which stays for as long as an earlier version does.
+    #[cfg_attr(not(debug_assertions), expect(dead_code))]
     const fn since(self, since: Version) -> Self {
         Self { since, ..self }
     }

@@ -27,14 +27,12 @@ pub use producer::DropProducer;
 use repr::Time;
 pub(crate) use spelling::{
     Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_column_replaced, with_option,
-    with_top_quoted,
 };
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use subscribe::Subscribe;
-pub use tokens::is_requoted_offset;
 pub use user::{Objects, Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};

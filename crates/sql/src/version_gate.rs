@@ -5,6 +5,37 @@
 
 use repr::{Version, Versions};
 
+/// Every rule that a version has brought, but for [functions](crate::functions). The code for the way before it stays
+/// for as long as a folder, a dump or a backup may have a definition that is pinned to an earlier version.
+#[derive(Clone, Copy)]
+pub enum Rule {
+    /// A `CITEXT` that is compared with a `TEXT` constant minds case.
+    CitextBesideTextIsText,
+    /// `regexp_matches` and `regexp_split_to_table` ignore case in a `CITEXT`.
+    SearchesIgnoreCitextsCase,
+    /// A text that is cast to an `INTERVAL` with fields is read as a literal with those fields.
+    CastsHeedIntervalFields,
+    /// `like_escape`, `similar_to_escape` and `OPERATOR()` with `ANY` are understood, so a `CHECK` with one is enforced.
+    SpellingsOfPgDump,
+    /// `schema.table.column` passes over a nearer table of that name in another schema.
+    SchemasTellTablesApart,
+    /// A column of a domain has that type, even if an enum in `public` has the same name.
+    DomainsBeforeEnums,
+}
+
+impl From<Rule> for Version {
+    fn from(rule: Rule) -> Self {
+        match rule {
+            Rule::CitextBesideTextIsText
+            | Rule::SearchesIgnoreCitextsCase
+            | Rule::CastsHeedIntervalFields
+            | Rule::SpellingsOfPgDump
+            | Rule::SchemasTellTablesApart
+            | Rule::DomainsBeforeEnums => Self::SECOND,
+        }
+    }
+}
+
 pub struct VersionGate {
     version: Version,
     /// Those that would have given the same answers so far.
@@ -18,8 +49,9 @@ impl VersionGate {
         Self { version, alike: Versions::ALL, has_denied: false }
     }
 
-    /// Whether what `version` has brought is in force. Ask only where it makes a difference.
-    pub fn has(&mut self, version: Version) -> bool {
+    /// Whether a [`Rule`], or all that a version has brought, is in force. Ask only where it makes a difference.
+    pub fn has(&mut self, rule: impl Into<Version>) -> bool {
+        let version = rule.into();
         let is_in_force = version <= self.version;
         if is_in_force {
             self.alike.oldest = self.alike.oldest.max(version);

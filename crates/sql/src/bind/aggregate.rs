@@ -5,7 +5,7 @@
 
 use datafusion::functions_aggregate::string_agg::string_agg_udaf;
 use datafusion::logical_expr::Operator;
-use repr::{Rounding, SqlType, Version};
+use repr::{Rounding, SqlType};
 
 use super::call::CallClauses;
 use super::collect::{COLLECTING, Collection};
@@ -33,8 +33,6 @@ pub struct Call {
     distinct: bool,
     order: Vec<(Scalar, Direction)>,
     edition: Edition,
-    /// Whether it is a mean of intervals whose sum need not fit in one.
-    has_wide_sum: bool,
     collection: Option<Collection>,
     ordered_set: Option<OrderedSet>,
 }
@@ -156,9 +154,7 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        let is_mean_interval = name == "avg" && args.iter().all(|arg| arg.data_type() == INTERVAL);
         Ok(Call {
-            has_wide_sum: is_mean_interval && self.gate.has(Version::SECOND),
             args,
             distinct,
             order: order.into_iter().map(sortable).collect(),
@@ -172,13 +168,13 @@ impl Binder<'_> {
 impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
-        let Self { args, distinct, order, edition, has_wide_sum, collection, ordered_set } = self;
+        let Self { args, distinct, order, edition, collection, ordered_set } = self;
         if let Some(set) = ordered_set {
             return set.expand(name, &args[0], compute);
         }
         if let Some(collection) = collection {
-            let texts = Self { args, distinct, order, edition, has_wide_sum, collection: None, ordered_set }
-                .expand("string_agg", compute)?;
+            let texts =
+                Self { args, distinct, order, edition, collection: None, ordered_set }.expand("string_agg", compute)?;
             return Ok(collection.of(texts));
         }
         let mut parts = Parts { distinct, compute };
@@ -192,8 +188,7 @@ impl Call {
                     && (matches!(name, "sum" | "avg") || SPREADS.contains(&name)) =>
             {
                 let args = vec![build::cast(real.clone(), &SqlType::Float64)];
-                let double = Self { args, distinct, order, edition, has_wide_sum, collection, ordered_set }
-                    .expand(name, compute)?;
+                let double = Self { args, distinct, order, edition, collection, ordered_set }.expand(name, compute)?;
                 Ok(if name == "sum" { build::cast(double, &SqlType::Float32) } else { double })
             }
             ("sum", [value]) if value.data_type() == SqlType::Numeric => parts.sum_of_numerics(value),
@@ -206,10 +201,8 @@ impl Call {
                 let sum = parts.sum(&build::packed(value.clone()))?;
                 if name == "sum" {
                     Ok(build::unpacked(sum, &INTERVAL))
-                } else if has_wide_sum {
-                    Ok(build::kernel(Kernel::MeanInterval, vec![parts.count(value.clone())?, sum], INTERVAL))
                 } else {
-                    build::arithmetic(build::unpacked(sum, &INTERVAL), Arithmetic::Divide, parts.count(value.clone())?)
+                    Ok(build::kernel(Kernel::MeanInterval, vec![parts.count(value.clone())?, sum], INTERVAL))
                 }
             }
             ("sum", [value]) => parts.sum(value),

@@ -9,6 +9,7 @@ use super::function::arguments;
 use super::reference::{as_array, vector_in};
 use crate::functions::{Builtin, Invocation, Type};
 use crate::scalar::{Op, Scalar, build};
+use crate::version_gate::Rule;
 use crate::{Result, ast, types};
 
 impl Binder<'_> {
@@ -32,7 +33,7 @@ impl Binder<'_> {
         };
         use SqlType::{Citext, Unknown};
         if matches!((text.data_type(), pattern.data_type()), (Citext, Citext | Unknown) | (Unknown, Citext))
-            && self.gate.has(repr::Version::SECOND)
+            && self.gate.has(Rule::SearchesIgnoreCitextsCase)
         {
             match args.get_mut(2) {
                 None => args.push(build::literal("i")),

@@ -5,13 +5,12 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFrameUnits};
-use repr::{SqlType, Version};
+use repr::SqlType;
 
 use super::{Binder, refuse};
 use crate::kernel::{Arithmetic, Kernel, MICROS_PER_DAY};
 use crate::logical_plan::Direction;
 use crate::scalar::{Evaluator, Scalar, build};
-use crate::statement::is_requoted_offset;
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
 
@@ -42,8 +41,6 @@ impl Binder<'_> {
         let mut offsets = Vec::new();
         for bound in &bounds {
             if let Preceding(Some(offset)) | Following(Some(offset)) = bound {
-                let is_too_new = is_requoted_offset(offset) && !self.gate.has(Version::SECOND);
-                refuse(&[(is_too_new, "during an upgrade, a string with a cast as a frame's offset")])?;
                 offsets.push(self.cell(as_written(offset))?);
             }
         }

@@ -171,13 +171,6 @@ impl Binder<'_> {
                 }
                 Some(args) if !is_numbered && self.gives_one_value(&function_name(name)?) => {
                     let args = arguments(args)?;
-                    // The first version prints the call and parses that, which fails for `- -a`.
-                    let printed = Vec::from_iter(args.iter().map(|arg| crate::statement::printable(*arg).to_string()));
-                    if crate::parse_expression(&format!("{name}({})", printed.join(", "))).is_err()
-                        && !self.gate.has(repr::Version::SECOND)
-                    {
-                        return Err(Error::unsupported("until the upgrade is over, such an argument in FROM"));
-                    }
                     let call = select_call(name, &args)?;
                     let row = self.within(Scope::of(before.to_vec()), |binder| binder.query(&call))?;
                     is_scalar = true;

@@ -12,6 +12,7 @@ use crate::kernel::interval::{self, Qualifier, Unit};
 use crate::kernel::{Arithmetic, invalid_text};
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{Declared, Digits, INTERVAL, LOOSE_DECIMAL, MAX_DIGITS};
+use crate::version_gate::Rule;
 use crate::{Edition, Error, Result, SqlState, ast};
 
 /// Any float can be written in this many significant digits. A number that has more was not meant as one.
@@ -149,7 +150,7 @@ impl Binder<'_> {
             last_field,
             fractional_seconds_precision: *precision,
         };
-        self.gate.has(repr::Version::SECOND).then(|| self.interval(&literal)).transpose()
+        self.gate.has(Rule::CastsHeedIntervalFields).then(|| self.interval(&literal)).transpose()
     }
 
     pub(super) fn interval(&mut self, literal: &ast::Interval) -> Result<Scalar> {

@@ -1,7 +1,7 @@
 //! Operators, and the tests that SQL spells with keywords.
 
 use datafusion::logical_expr::Operator;
-use repr::{SqlType, Version};
+use repr::SqlType;
 
 use super::array::is_written_out;
 use super::call::args_of;
@@ -14,6 +14,7 @@ use crate::functions::Builtin;
 use crate::kernel::Arithmetic;
 use crate::scalar::{Columns, Op, Scalar, build};
 use crate::types::{self, INTERVAL};
+use crate::version_gate::Rule;
 use crate::{Edition, Error, Result, ast};
 
 impl Binder<'_> {
@@ -228,7 +229,8 @@ impl Binder<'_> {
         // A constant would be given the other side's type, which here changes what is equal.
         let has_text_constant = operands.iter().any(|side| side.is_text() && side.unmarked().as_literal().is_some());
         let operands = operands.map(|side| {
-            let is_text = has_text_constant && side.data_type() == SqlType::Citext && self.gate.has(Version::SECOND);
+            let is_text =
+                has_text_constant && side.data_type() == SqlType::Citext && self.gate.has(Rule::CitextBesideTextIsText);
             if is_text { build::cast(side, &SqlType::Text) } else { side }
         });
         let operands = self.as_plain(operands);
@@ -286,7 +288,8 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Scalar> {
         if let ast::BinaryOperator::PGCustomBinaryOperator(name) = op {
-            let named = named_operator(name).filter(|it| comparison(it).is_some() && self.gate.has(Version::SECOND));
+            let named =
+                named_operator(name).filter(|it| comparison(it).is_some() && self.gate.has(Rule::SpellingsOfPgDump));
             let named = named.ok_or_else(|| Error::unsupported(format!("{op} with ANY or ALL")))?;
             return self.quantified(value, &named, array, all);
         }

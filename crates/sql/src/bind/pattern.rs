@@ -1,13 +1,14 @@
 //! Matching text: `LIKE`, `SIMILAR TO` and regular expressions.
 
 use datafusion::logical_expr::Operator;
-use repr::{SqlType, Version};
+use repr::SqlType;
 
 use super::Binder;
 use super::call::args_of;
 use super::function::arguments;
 use crate::kernel::{Kernel, check_regex};
 use crate::scalar::{Op, Scalar, build};
+use crate::version_gate::Rule;
 use crate::{Error, Result, SqlState, ast};
 
 impl Binder<'_> {
@@ -51,7 +52,9 @@ impl Binder<'_> {
             Sql::PGRegexMatch | Sql::PGRegexNotMatch => (Operator::RegexMatch, "similar_to_escape"),
             _ => return Ok(None),
         };
-        let Some(args) = args_of(call, function)?.filter(|_| self.gate.has(Version::SECOND)) else { return Ok(None) };
+        let Some(args) = args_of(call, function)?.filter(|_| self.gate.has(Rule::SpellingsOfPgDump)) else {
+            return Ok(None);
+        };
         let test = match arguments(args)?[..] {
             [pattern] if operator == Operator::RegexMatch => self.escaped(text, operator, pattern, None)?,
             [pattern, escape] => self.escaped(text, operator, pattern, Some(escape))?,

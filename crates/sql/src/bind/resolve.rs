@@ -15,6 +15,7 @@ use super::scope::Scope;
 use super::{Binder, Bound, SEQUENCE_FUNCTIONS};
 use crate::catalog::{Input, SEQUENCE};
 use crate::statement::span_of;
+use crate::version_gate::Rule;
 use crate::{Catalog, Edition, Error, Object, Relation, Result, SearchPath, SqlState, WrittenName, ast};
 
 #[derive(Default)]
@@ -28,8 +29,6 @@ pub struct Names {
     pub is_settled: bool,
     /// The id of the stored definition that is being planned.
     pub stored: Option<RelationId>,
-    /// Whether a part that could not be bound has syntax that the first version can't parse.
-    pub has_later_syntax: bool,
     /// Each built-in type that it names, of those that a user's type can hide.
     pub built_in: Vec<(Span, String)>,
     /// What the statement has named itself.
@@ -156,28 +155,9 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// Those of the definition that is being planned. Fails if nodes of the first version would give it other types.
-    /// They take an enum in `public` before a saved domain, and any type there before a built-in one.
-    /// They know only one type for each name, though a domain's checks may mean another.
-    pub fn inputs_to_save(&self) -> Result<Vec<Input>> {
-        let (catalog, inputs) = (self.catalog, self.names.found());
-        if self.names.is_settled || catalog.version() >= repr::Version::SECOND {
-            return Ok(inputs);
-        }
-        super::refuse(&[(self.names.has_later_syntax, "during an upgrade, OPERATOR() with ANY or ALL")])?;
-        for rival in catalog.objects().filter(|it| it.is_type()) {
-            let name = &rival.name.name;
-            let namesakes = || inputs.iter().filter(|it| it.written.schema.is_none() && it.written.name == *name);
-            let is_seen = rival.name.schema == crate::PUBLIC || namesakes().any(|it| it.id == rival.id);
-            let means_domain = namesakes().any(|it| catalog.object(it.id).is_some_and(|it| it.domain().is_some()));
-            let means_built_in = self.names.built_in.iter().any(|(_, built_in)| built_in == name);
-            let types = namesakes().filter(|it| catalog.object(it.id).is_some_and(|it| it.is_type()));
-            if is_seen && (types.count() > 1 || means_built_in || means_domain && rival.domain().is_none()) {
-                return Err(Error::unsupported(format!("during an upgrade, a type with the name of {}", rival.name))
-                    .with_hint("Finish the upgrade first."));
-            }
-        }
-        Ok(inputs)
+    /// Those of the definition that is being planned.
+    pub fn inputs_to_save(&self) -> Vec<Input> {
+        self.names.found()
     }
 
     /// Runs `bind` on a part of `domain`, whose names mean what they did to its creator.
@@ -200,7 +180,7 @@ impl<'a> Binder<'a> {
         let (catalog, is_built_in) = (self.catalog, crate::types::can_be_hidden(&name.name));
         let is_searched = !(is_built_in && self.names.is_settled);
         let on_path = catalog.type_named(name, &self.names.path).ok().filter(|_| is_searched);
-        if let Some(rival) = self.enum_for_saved_domain(name).filter(|_| !self.gate.has(repr::Version::SECOND)) {
+        if let Some(rival) = self.enum_for_saved_domain(name).filter(|_| !self.gate.has(Rule::DomainsBeforeEnums)) {
             self.mention(Site::Type(span), name.clone(), rival.id, Vec::new());
             return Some(rival);
         }
@@ -327,9 +307,6 @@ impl<'a> Binder<'a> {
                         && let Ok([first, ..]) = super::function::arguments(clauses.args).as_deref() =>
                 {
                     _ = self.within(Scope::default(), |binder| Ok(binder.sequence_named(span_of(&call.name), first)));
-                }
-                ast::Expr::AnyOp { compare_op, .. } | ast::Expr::AllOp { compare_op, .. } => {
-                    self.names.has_later_syntax |= matches!(compare_op, ast::BinaryOperator::PGCustomBinaryOperator(_));
                 }
                 ast::Expr::CompoundIdentifier(parts) => self.note_overqualified(parts),
                 _ => {}

@@ -1,6 +1,6 @@
 //! The names that an expression can see, and what binding it leaves for its `SELECT` to compute.
 
-use repr::{RelationId, Version};
+use repr::RelationId;
 use sqlparser::tokenizer::Span;
 
 use super::resolve::Qualifier;
@@ -10,6 +10,7 @@ use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
 use crate::logical_plan::{Aggregate, Order};
 use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
+use crate::version_gate::Rule;
 use crate::{Error, Result, SqlState, WrittenName, ast};
 
 #[derive(Clone, Debug)]
@@ -172,8 +173,8 @@ impl Binder<'_> {
         };
         let items = Vec::from_iter(self.scopes.iter().rev().enumerate().filter_map(called_so));
         let position = match schema.map_or(Some(0), |schema| self.first_in_schema(&items, schema)) {
-            Some(position @ 1..) if self.gate.has(Version::SECOND) => position,
-            None if self.is_one_off() && self.environment().is_none() && self.gate.has(Version::SECOND) => {
+            Some(position @ 1..) if self.gate.has(Rule::SchemasTellTablesApart) => position,
+            None if self.is_one_off() && self.environment().is_none() => {
                 return Err(no_table(&joined(parts)));
             }
             _ => 0,

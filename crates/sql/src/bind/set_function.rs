@@ -75,8 +75,8 @@ impl Binder<'_> {
     /// The plan of a materialized view, whose rows have a limit to their size.
     pub fn with_fields_before_unnests(&mut self, bound: super::Bound) -> super::Bound {
         match bound.tree.with_fields_before_unnests(&mut self.ids) {
-            Some(tree) if self.gate.has(repr::Version::SECOND) => super::Bound { tree, ..bound },
-            _ => bound,
+            Some(tree) => super::Bound { tree, ..bound },
+            None => bound,
         }
     }
 

@@ -120,7 +120,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn dependent<'a>(&'a mut self, source: &'a Tree) -> Dependent<'a> {
-        Dependent { ids: &mut self.ids, source, gate: self.session.is_none().then_some(&mut self.gate) }
+        Dependent { ids: &mut self.ids, source, is_of_view: self.session.is_none() }
     }
 
     /// Adds the columns of `subqueries` to `tree`.

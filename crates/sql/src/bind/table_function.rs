@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
-use repr::{SqlType, Version};
+use repr::SqlType;
 
 use super::function::{arguments, no_function};
 use super::scope::{Scope, name_all};
@@ -147,12 +147,8 @@ impl Binder<'_> {
     fn timed_rows(&mut self, call: RowsCall, rows: &ast::Expr, time: &ast::Expr) -> Result<(Bound, Scalar)> {
         let rows = match rows {
             ast::Expr::Identifier(name) => self.named(&vec![name.clone()].into(), Site::Windowed(call))?,
-            ast::Expr::CompoundIdentifier(parts) if self.gate.has(Version::SECOND) => {
-                self.named(&parts.clone().into(), Site::Windowed(call))?
-            }
-            ast::Expr::Subquery(query) if self.gate.has(Version::SECOND) => {
-                self.within(Scope::default(), |binder| binder.query(query))?
-            }
+            ast::Expr::CompoundIdentifier(parts) => self.named(&parts.clone().into(), Site::Windowed(call))?,
+            ast::Expr::Subquery(query) => self.within(Scope::default(), |binder| binder.query(query))?,
             _ => return Err(Error::unsupported(format!("windows of {rows}"))),
         };
         let time = self.within(Scope::of(name_all(None, None, rows.outputs.clone())?), |binder| binder.cell(time))?;

@@ -528,9 +528,7 @@ impl Draft<'_> {
             (ColumnAction::DropIdentity { if_exists: true }, None) => {}
             (_, None) => return wrong("is not an identity column"),
         }
-        if self.catalog.version() >= repr::Version::SECOND
-            && self.gives_other_default(&former, &self.table.columns[position], action)
-        {
+        if self.gives_other_default(&former, &self.table.columns[position], action) {
             self.table.columns[position].had_other_default = true;
         }
         Ok(())

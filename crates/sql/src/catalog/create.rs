@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
-use repr::{ArrangementId, RelationId, SqlType, Version};
+use repr::{ArrangementId, RelationId, SqlType};
 
 pub(super) use self::expressions::Part;
 use self::expressions::survey;
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::bind::{Binder, Bound, refuse};
 use crate::lowering::{Maintainer, Offer};
-use crate::statement::{identifier, parse_view, with_top_quoted};
+use crate::statement::{identifier, parse_view};
 use crate::{Alter, DIFF, Error, Result, SqlState, budget};
 
 /// Subscriptions add columns with these names.
@@ -60,11 +60,7 @@ impl Catalog {
         let edition = self.take_edition(&mut form, statement)?;
         let version = self.take_version(&mut form)?;
         is_as_written &= edition.is_none() && version.is_none() || form == Form::View;
-        let sql = match form {
-            Form::View if self.version() < Version::SECOND => with_top_quoted(&statement.text),
-            _ if is_as_written => statement.text.clone(),
-            _ => String::new(),
-        };
+        let sql = if is_as_written { statement.text.clone() } else { String::new() };
         let mut definition =
             Definition::new(self.id_for(&form), qualified, sql, form, edition.unwrap_or(statement.edition));
         definition.pin = version.filter(|version| *version < self.version());
@@ -81,9 +77,7 @@ impl Catalog {
             }
             _ => Vec::new(),
         };
-        let edition = Options::of(&options)?.edition;
-        refuse(&[(edition.is_some() && self.version() < Version::SECOND, "during an upgrade, the option edition")])?;
-        Ok(edition)
+        Ok(Options::of(&options)?.edition)
     }
 
     /// Whether a key of another table beside `table` is called `name`. In PostgreSQL, their indexes can't share a name.
@@ -141,7 +135,7 @@ impl Catalog {
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
-        table.inputs = binder.inputs_to_save()?.into();
+        table.inputs = binder.inputs_to_save().into();
         table.alike_in = binder.gate.alike;
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
@@ -201,7 +195,7 @@ impl Catalog {
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;
         view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
-        view.inputs = binder.inputs_to_save()?.into();
+        view.inputs = binder.inputs_to_save().into();
         view.alike_in = binder.gate.alike;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
@@ -272,7 +266,7 @@ impl Catalog {
         let mut binder = Binder::for_planning(self, index, path);
         form.elements.iter().chain(&form.predicate).for_each(|sql| survey(&mut binder, sql));
         let table = Input { written: form.on.clone(), id: on.id, columns: Vec::new() };
-        index.inputs = [table].into_iter().chain(binder.inputs_to_save()?).collect();
+        index.inputs = [table].into_iter().chain(binder.inputs_to_save()).collect();
         let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;

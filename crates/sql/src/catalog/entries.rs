@@ -78,9 +78,8 @@ impl Catalog {
         self.parity
     }
 
-    /// Does nothing in the first version, whose nodes know no such entry.
     pub fn set_parity(&self, parity: Parity) -> Altered {
-        match self.parity == Some(parity) || self.version() < Version::SECOND {
+        match self.parity == Some(parity) {
             true => Altered::nothing(),
             false => Altered::to(Self { parity: Some(parity), ..self.clone() }),
         }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use repr::{RelationId, Time, Version};
+use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Altered, Catalog, ColumnId, Kind, QualifiedName, Relation};
@@ -143,9 +143,6 @@ impl Catalog {
     /// The logs to save, if this catalog is committed in the place of `earlier`.
     pub(super) fn name_logs_after(&self, earlier: &Self) -> NameLogs {
         let mut logs = self.name_logs.clone();
-        if earlier.version() < Version::SECOND {
-            return logs;
-        }
         let mut vacated = BTreeMap::<_, Option<Time>>::new();
         let is_rewritten = |id, old| self.definitions.get(id).is_none_or(|new| !Arc::ptr_eq(new, old));
         for (&id, old) in earlier.definitions.iter().filter(|&(id, old)| old.is_visible() && is_rewritten(id, old)) {

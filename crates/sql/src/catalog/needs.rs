@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use repr::{RelationId, Version};
+use repr::RelationId;
 
 use super::{Catalog, Form, Kind, Privilege, Relation, Rights, User};
 use crate::{Error, Result, SqlState};
@@ -137,8 +137,6 @@ impl Catalog {
             Need::AnyWriteTo(tables) if tables.iter().all(|id| id.is_provisional() || writes(id)) => None,
             Need::AnyWrite if user.privileges.keys().any(writes) => None,
             Need::AnyWriteTo(_) | Need::AnyWrite => Some("WRITE".to_owned()),
-            // The first version keeps no grants on sequences.
-            Need::Nextval(_) if self.version() < Version::SECOND && user.privileges.keys().any(writes) => None,
             Need::Nextval(sequence) if self.may_draw(user, *sequence) => None,
             Need::Nextval(sequence) => on_sequence("USAGE", *sequence),
             Need::Setval(sequence) if user.has(Privilege::Update, *sequence) => None,

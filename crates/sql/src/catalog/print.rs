@@ -169,7 +169,7 @@ impl Catalog {
             // Any producer can leave out a column whose default is constant.
             let varies =
                 rule.default.as_ref().is_some_and(|it| (it.uses_now() || it.is_volatile()) && !it.has_effects());
-            column.is_added &= varies && self.version() >= repr::Version::SECOND;
+            column.is_added &= varies;
         }
         table.options.extend(definition.version_option());
         let is_as_written =

@@ -106,9 +106,6 @@ pub(super) fn require_version(subject: impl std::fmt::Display, version: Version)
 
 #[cfg(test)]
 mod tests {
-    use sqlparser::dialect::PostgreSqlDialect;
-    use sqlparser::parser::Parser;
-
     use super::*;
 
     #[test]
@@ -119,54 +116,14 @@ mod tests {
             known.with_entries(entries, |_| false).unwrap()
         };
         let empty = Catalog::empty_at(Version::FIRST);
-        let (catalog, _) = empty.recreate("CREATE TABLE t (i INTERVAL)", 2).unwrap();
-        let (catalog, _) = catalog.recreate("CREATE VIEW mean AS SELECT avg(i) FROM t", 2).unwrap();
-        let (catalog, id) = catalog.recreate("CREATE MATERIALIZED VIEW v AS SELECT * FROM mean", 2).unwrap();
+        let (catalog, _) = empty.recreate("CREATE TABLE t (tag CITEXT)", 2).unwrap();
+        let (catalog, _) = catalog.recreate("CREATE VIEW held AS SELECT tag = 'hold'::text FROM t", 2).unwrap();
+        let (catalog, id) = catalog.recreate("CREATE MATERIALIZED VIEW v AS SELECT * FROM held", 2).unwrap();
         let before = follow(&empty, &catalog);
-        let after = follow(&before, &before.raise_version(Version::SECOND).catalog.unwrap());
+        let after = follow(&before, &before.raise_version(Version::OLDEST).catalog.unwrap());
         assert_eq!(Vec::from_iter(after.pinned().map(|view| view.id)), [id]);
         assert!(Arc::ptr_eq(&before.relations[&id], &after.relations[&id]));
         let arrangements = |catalog: &Catalog| Vec::from_iter(catalog.plan().arrangements().map(|(id, _)| id));
         assert_eq!(arrangements(&after), arrangements(&follow(&empty, &after)), "a node that starts plans it alike");
-    }
-
-    #[test]
-    fn a_call_in_from_that_the_last_release_misprints_waits_for_the_second_version() {
-        for version in [Version::FIRST, Version::SECOND] {
-            let (catalog, _) = Catalog::empty_at(version).recreate("CREATE TABLE t (a INT)", 2).unwrap();
-            let accepts = |arg| catalog.recreate(&format!("CREATE VIEW v AS SELECT x FROM t, abs({arg}) x"), 2).is_ok();
-            assert_eq!(["-(-a)", "- -a"].map(accepts), [true, version == Version::SECOND]);
-        }
-    }
-
-    #[test]
-    fn a_view_of_the_first_version_is_saved_for_a_parser_that_knows_top() {
-        let (catalog, _) = Catalog::empty_at(Version::FIRST).recreate("CREATE TABLE t (top INT)", 2).unwrap();
-        for list in ["top, 1 AS one", "DISTINCT TOP", "DISTINCT ON (top) top"] {
-            let (catalog, id) = catalog.recreate(&format!("CREATE VIEW v AS SELECT {list} FROM t"), 2).unwrap();
-            Parser::parse_sql(&PostgreSqlDialect {}, &catalog.definitions[&id].sql).unwrap();
-        }
-    }
-
-    #[test]
-    fn a_type_that_the_first_version_would_take_for_another_must_wait_for_the_second() {
-        let types = "CREATE TYPE status AS ENUM ('1'); CREATE DOMAIN citext AS INT;
-            CREATE SCHEMA shop; CREATE DOMAIN shop.status AS INT; CREATE DOMAIN shop.code AS INT";
-        let unbound = "BOOL DEFAULT (mine(1) AND 1 OPERATOR(pg_catalog.=) ANY (ARRAY[1]))";
-        let run = |catalog: Catalog, script: &str, path: crate::SearchPath| {
-            crate::parse(script).unwrap().into_iter().try_fold(catalog, |catalog, statement| {
-                let crate::Statement::Alter(mut statement) = statement else { panic!("{statement:?} is no change") };
-                statement.path = path.clone();
-                catalog.alter(&statement).map(|altered| altered.catalog.unwrap())
-            })
-        };
-        for version in [Version::FIRST, Version::SECOND] {
-            let catalog = run(Catalog::empty_at(version), types, crate::SearchPath::DEFAULT).unwrap();
-            for name in ["status", "citext", unbound, "code"] {
-                let path = crate::SearchPath::parse("shop", "ann");
-                let outcome = run(catalog.clone(), &format!("CREATE TABLE t (s {name})"), path);
-                assert_eq!(outcome.is_ok(), version == Version::SECOND || name == "code", "{name} in {version}");
-            }
-        }
     }
 }

@@ -127,6 +127,7 @@ fn results(catalog: &Catalog) -> Vec<String> {
 
 #[test]
 fn every_version_gives_the_results_of_its_samples() {
+    // Tables may be pinned to the first.
     for version in std::iter::once(Version::FIRST.0).chain(Version::OLDEST.0..=Version::NEWEST.0) {
         let catalog = Catalog::empty_at(Version(version));
         samples::Samples::default().lines(results(&catalog)).assert_unchanged(&format!("results-{version}"));

@@ -6,7 +6,6 @@ use std::collections::HashSet;
 use repr::SqlType;
 
 use super::Body::{Number, Rows, Test, Text};
-use super::json_containment::Counting;
 use super::{BIGINT, BOOLEAN, Builtin, INTEGER, JSON, JSONB, Row, TEXT, TEXTS, function};
 use crate::kernel::array::Item;
 use crate::kernel::json::Json;
@@ -35,8 +34,8 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("json_extract_path", &[JSON, TEXT], JSON, Text(at_path)).variadic().means(SAME),
     function("jsonb_extract_path_text", &[JSONB, TEXT], TEXT, Text(at_path)).variadic().infallible().means("As `#>>`."),
     function("json_extract_path_text", &[JSON, TEXT], TEXT, Text(at_path)).variadic().means(SAME),
-    function("@>", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Items.contains(row.text(0), row.text(1)))).strict().infallible().means("Whether the first contains the second."),
-    function("<@", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Items.contains(row.text(1), row.text(0)))).strict().infallible().means("Whether the second contains the first."),
+    function("@>", &[JSONB, JSONB], BOOLEAN, Test(|row| super::json_containment::contains(row.text(0), row.text(1)))).strict().infallible().means("Whether the first contains the second."),
+    function("<@", &[JSONB, JSONB], BOOLEAN, Test(|row| super::json_containment::contains(row.text(1), row.text(0)))).strict().infallible().means("Whether the second contains the first."),
     function("?", &[JSONB, TEXT], BOOLEAN, Test(has_key)).strict().infallible().means("Whether it has this key, or this string as an item."),
     function("?|", &[JSONB, TEXTS], BOOLEAN, Test(has_any_key)).strict().infallible().means("Whether it has any of these."),
     function("?&", &[JSONB, TEXTS], BOOLEAN, Test(has_all_keys)).strict().infallible().means("Whether it has all of these."),

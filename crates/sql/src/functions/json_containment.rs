@@ -2,50 +2,29 @@
 
 use std::collections::HashSet;
 
-use repr::Version;
-
-use super::Body::Test;
-use super::{BOOLEAN, Builtin, JSONB, function};
 use crate::kernel::json::scan::{self, Kind};
 use crate::kernel::json::{Json, key_order};
 use crate::{Error, Result, SqlState, budget};
-
-#[rustfmt::skip]
-pub(super) const FUNCTIONS: &[Builtin] = &[
-    function("@>", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Everything.contains(row.text(0), row.text(1)))).strict().infallible().since(Version::SECOND),
-    function("<@", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Everything.contains(row.text(1), row.text(0)))).strict().infallible().since(Version::SECOND),
-];
 
 /// To look at a value takes as long as to go through so much text.
 const VALUE_BYTES: usize = 40;
 const BYTES_PER_CHECK: usize = 64 << 10;
 
-/// What counts towards the limit on a row of a view.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Counting {
-    /// A byte for each item, however large. Views of the first version keep to this, so that the same rows fail as before.
-    Items,
-    Everything,
-}
-
-impl Counting {
-    /// Only at the top does an array contain a scalar.
-    pub fn contains(self, whole: &str, part: &str) -> Result<Option<bool>> {
-        let mut search = Search { counting: self, unchecked_bytes: 0 };
-        if Kind::of(part) == Kind::Object {
-            return search.has_within(whole, part).map(Some);
+/// Only at the top does an array contain a scalar.
+pub(super) fn contains(whole: &str, part: &str) -> Result<Option<bool>> {
+    let mut search = Search { unchecked_bytes: 0 };
+    if Kind::of(part) == Kind::Object {
+        return search.has_within(whole, part).map(Some);
+    }
+    match (Json::read(whole)?, Json::read(part)?) {
+        (whole @ Json::Array(_), scalar) if scalar.is_scalar() => {
+            search.has_all_of(&whole, &Json::Array(vec![scalar])).map(Some)
         }
-        match (Json::read(whole)?, Json::read(part)?) {
-            (whole @ Json::Array(_), scalar) if scalar.is_scalar() => {
-                search.has_all_of(&whole, &Json::Array(vec![scalar])).map(Some)
-            }
-            (whole, part) => search.has_all_of(&whole, &part).map(Some),
-        }
+        (whole, part) => search.has_all_of(&whole, &part).map(Some),
     }
 }
 
 struct Search {
-    counting: Counting,
     unchecked_bytes: usize,
 }
 
@@ -98,7 +77,7 @@ impl Search {
 
     fn has_items(&mut self, items: &[Json], wanted: &[Json]) -> Result<bool> {
         // A value contains its equal, so two long lists of the same things need no search.
-        let hashes_all = self.counting == Counting::Everything && wanted.len() > 1;
+        let hashes_all = wanted.len() > 1;
         let is_hashed = |item: &Json| hashes_all || item.is_scalar();
         let hashed = items.iter().filter(|item| is_hashed(item));
         let hashed = hashed.map(|item| self.key(item)).collect::<Result<HashSet<_>>>()?;
@@ -113,9 +92,6 @@ impl Search {
     }
 
     fn any_has_all_of(&mut self, items: &[Json], part: &Json) -> Result<bool> {
-        if self.counting == Counting::Items {
-            count(items.len())?;
-        }
         for item in items {
             if self.has_all_of(item, part)? {
                 return Ok(true);
@@ -137,7 +113,7 @@ impl Search {
             self.unchecked_bytes = 0;
             budget::check()?;
         }
-        if self.counting == Counting::Everything { count(VALUE_BYTES + text_bytes) } else { Ok(()) }
+        count(VALUE_BYTES + text_bytes)
     }
 }
 

@@ -8,21 +8,20 @@
 use std::collections::BTreeMap;
 
 use datafusion::logical_expr::Operator;
-use repr::{SqlType, Version};
+use repr::SqlType;
 
 use super::domain::{Copies, Domain};
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::version_gate::VersionGate;
 
 /// Joins subqueries to the rows that they refer to.
 pub struct Dependent<'a> {
     pub ids: &'a mut Ids,
     /// Has the columns that subqueries refer to, with at least the values that the outer rows have.
     pub source: &'a Tree,
-    /// That of a view, whose rows have a limit to their size. A one-off query has none.
-    pub gate: Option<&'a mut VersionGate>,
+    /// A view's rows have a limit to their size. A one-off query's have none.
+    pub is_of_view: bool,
 }
 
 impl Dependent<'_> {
@@ -121,9 +120,7 @@ impl Dependent<'_> {
             return None;
         }
         let domain = Domain { columns, digested: Vec::new(), open: !inner.all_scalars().any(Scalar::can_fail) };
-        let Some(gate) = &mut self.gate else { return Some(domain) };
-        let digested = domain.worth_digesting(inner);
-        Some(if !digested.is_empty() && gate.has(Version::SECOND) { Domain { digested, ..domain } } else { domain })
+        Some(if self.is_of_view { Domain { digested: domain.worth_digesting(inner), ..domain } } else { domain })
     }
 
     /// The domain's distinct values, under new columns.

@@ -26,7 +26,7 @@ pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWi
                 }
             }
         }
-        // A definition is saved as it is written, and nodes of the last release must parse it too.
+        // A definition is saved as it is written.
         [first, ..] if is_word(first, "create") => {}
         _ => {
             leave_out_only(&mut tokens);

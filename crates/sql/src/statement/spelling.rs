@@ -82,16 +82,6 @@ pub fn with_option(statement: &str, option: &str) -> String {
     }
 }
 
-/// `statement`, with quotes around each `top` that the first version's parser may take for the start of `TOP 10`.
-pub fn with_top_quoted(statement: &str) -> String {
-    let tokens = super::tokens::tokenize(statement).unwrap_or_default();
-    let may_start_a_list = |it: &TokenWithSpan| {
-        it.token == Token::RParen || ["select", "distinct", "all"].iter().any(|word| is_word(it, word))
-    };
-    let tops = tokens.array_windows().filter(|[before, word]| may_start_a_list(before) && is_word(word, "top"));
-    spliced(statement, tops.map(|[_, top]| (top.span, "\"top\"".to_owned())).collect())
-}
-
 /// The query in a `CREATE` of a view.
 pub fn query_in(statement: &str) -> Option<String> {
     let tokens = super::tokens::tokenize(statement).ok()?;

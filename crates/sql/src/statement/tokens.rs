@@ -78,11 +78,6 @@ fn requote_offset(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// Whether a frame's `offset` could be parsed only through [`requote_offset`].
-pub fn is_requoted_offset(offset: &crate::ast::Expr) -> bool {
-    offset.to_string().starts_with(&format!("${OFFSET_TAG}$"))
-}
-
 fn syntax_error(what: impl std::fmt::Display) -> Error {
     Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {what}"))
 }

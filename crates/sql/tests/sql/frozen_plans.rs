@@ -45,7 +45,7 @@ fn every_version_plans_views_as_in_its_samples() {
     let lines = files.iter().flat_map(|file| file.lines()).filter(|line| !line.is_empty() && !line.starts_with(' '));
     let queries = Vec::from_iter(lines.map(|line| line.trim_start_matches("sorted ")).chain(MORE_QUERIES));
     let setup = include_str!("answers/steps.sql").split("\n\n").next().unwrap();
-    for version in std::iter::once(Version::FIRST.0).chain(Version::OLDEST.0..=Version::NEWEST.0) {
+    for version in Version::OLDEST.0..=Version::NEWEST.0 {
         let empty = Catalog::empty_at(Version(version));
         let tables = altered(&empty, &format!("{MORE_TABLES}; {setup}")).unwrap();
         // A query that is refused has no line, so one that comes to be accepted shows too.
