@@ -5,7 +5,10 @@ Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c
 """
 
 import base64
+import contextlib
+import fcntl
 import json
+import os
 import tarfile
 from pathlib import Path
 
@@ -114,6 +117,14 @@ def objects_behave(node, folder):
     """Whether they do as in the release that wrote the sample, if that had any."""
     recorded = folder.with_name("objects.json")
     return not recorded.exists() or answers(node, OBJECT_PROBES) == json.loads(recorded.read_text())
+
+
+@contextlib.contextmanager
+def own_port(port):
+    """Waits until no other test uses the sample that must run at `port`."""
+    with open(f"/tmp/deltrie-test-ports-{os.getuid()}-{port}", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def lone_node(folder):

@@ -10,6 +10,8 @@ from pathlib import Path
 
 from harness import Node, deltrie, eventually
 
+from . import own_port
+
 ARCHIVE = Path(__file__).with_name("first-version.tar.xz")
 # A folder knows its node's address, so this can't be any free port.
 PORT = 7360
@@ -32,12 +34,13 @@ STATEMENTS = [
 def running(folder, port=PORT):
     node = Node(port, folder, ["--seeds", f"127.0.0.1:{port}", "--copies", 1, "--workers", 1, "--machine", "m0"])
     node.expect = 1
-    node.start()
-    try:
-        eventually(lambda: node.status()["ready"])
-        yield node
-    finally:
-        node.kill()
+    with own_port(port):
+        node.start()
+        try:
+            eventually(lambda: node.status()["ready"])
+            yield node
+        finally:
+            node.kill()
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import pytest
 from harness import deltrie, eventually
 from pyarrow import ArrowException, flight
 from random_ddl.trial import WAYS, copy
-from samples import namesakes, unpack
+from samples import mid_upgrade, namesakes, unpack
 from samples.first_version import ARCHIVE, running
 
 PINNED = ["checked", "computed", "held", "typed"]
@@ -46,6 +46,15 @@ def test_an_upgraded_cluster_and_its_copies_keep_the_rules(lone, tmp_path):
             done = copy(way, node, target := lone(f"from-{way}"), tmp_path)
             assert done.returncode == 0, done.stderr
             require_first_rules(target)
+
+
+@pytest.mark.parametrize("archive", [ARCHIVE, mid_upgrade.ARCHIVE], ids=["at the first version", "in an upgrade"])
+def test_a_stopped_cluster_has_the_newest_version_from_its_first_statement(lone, tmp_path, archive):
+    newest = lone("new").status()["version"]
+    with running(unpack(archive, tmp_path)[0]) as node:
+        node.sql("CREATE TABLE later (state CITEXT CHECK (state <> 'hold'::text)); INSERT INTO later VALUES ('HOLD')")
+        assert node.status()["version"] == newest
+        require_first_rules(node)
 
 
 @pytest.mark.parametrize(("command", "name"), [("restore", "backup"), ("load", "dump")])
