@@ -8,6 +8,7 @@ mod background;
 mod evenness;
 mod image;
 mod lagging;
+mod reading;
 mod recovery;
 mod reopening;
 mod restore;
@@ -32,17 +33,17 @@ use crate::fingerprint;
 use crate::input::Input;
 use crate::memory::StepMemory;
 use crate::plan::Plan;
-use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Progress, Round, StageSummary};
 use crate::routes::Routes;
 use crate::saved::SpineId;
-use crate::shards::{Arrangements, MergeStep, Shards};
+use crate::shards::{Arrangements, MergeStep};
 use crate::tuning::Tuning;
 use background::Background;
 use evenness::Evenness;
 use image::CheckpointHold;
 pub use image::{Image, SavedViews, ShardSize, SnapshotPlan};
 use lagging::LaggingHolds;
+pub use reading::Advanced;
 pub use recovery::Recomputation;
 use recovery::Recovery;
 use reopening::Reopening;
@@ -114,6 +115,7 @@ pub struct Worker {
     /// `None` before the first generation, and after a failure.
     rounds: Option<Rounds>,
     events: VecDeque<Event>,
+    advanced: Advanced,
     compaction_mode: CompactionMode,
     /// `None` if its node sets no limit.
     spare_bytes: Option<usize>,
@@ -238,6 +240,7 @@ impl Worker {
     /// The same, for a generation that begins with `holds`.
     pub fn rebuild_holding(&mut self, since: Time, holds: BTreeMap<ArrangementId, Time>) {
         self.loaded = HashRanges::clone(&self.arrangements.owned);
+        self.advanced = Advanced::Any;
         self.queue(Queued::Rebuild { since, holds });
     }
 
@@ -331,50 +334,9 @@ impl Worker {
         self.arrangements.iter().any(|(_, shards)| shards.fault.is_some())
     }
 
-    /// The latest time at which an arrangement can be read, or `None` while it is unknown or not built.
-    /// One that has failed can be read at any time, to learn why.
-    pub fn frontier(&self, id: ArrangementId) -> Option<Time> {
-        let shards = self.arrangements.get(id)?;
-        let is_known =
-            if shards.program.is_table() { self.loaded == *self.arrangements.owned } else { self.is_settled };
-        if !is_known {
-            return None;
-        }
-        let frontier = shards.complete_through().filter(|&time| time >= shards.readable_since);
-        if frontier < Some(self.time) && self.failure(id).is_some() { Some(self.time) } else { frontier }
-    }
-
-    /// An arrangement as it is now, or `None` while it is unknown or not built.
-    pub fn reader(&self, id: ArrangementId) -> Option<Reader> {
-        let (frontier, shards) = (self.frontier(id)?, self.arrangements.get(id)?);
-        let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.arrangements.get(id));
-        let errors = upstream.filter(|shards| !shards.program.is_table()).map(Shards::errors);
-        let rows = self.arrangements.rows(shards, shards.hot.clone());
-        let since = shards.since().max(shards.staged().visible_through(shards.readable_since));
-        Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
-    }
-
-    /// The arrangements for which this worker stores error rows, present or past, and all that are made from them.
-    pub fn views_with_errors(&self) -> BTreeSet<ArrangementId> {
-        let mut views = BTreeSet::new();
-        for id in self.arrangements.order() {
-            let shards = &self.arrangements[id];
-            let inherits = shards.program.inputs.iter().any(|input| views.contains(input));
-            if inherits || !shards.program.is_table() && !shards.errors().is_empty() {
-                views.insert(id);
-            }
-        }
-        views
-    }
-
     /// The views that this generation could not take over in full, once it has said `Loaded`.
     pub fn recomputations(&self) -> &[Recomputation] {
         &self.recomputations
-    }
-
-    fn failure(&self, id: ArrangementId) -> Option<String> {
-        let has_any = self.arrangements.iter().any(|(_, shards)| shards.own_failure().is_some());
-        has_any.then(|| self.arrangements.failures().remove(&id).map(str::to_owned)).flatten()
     }
 
     fn queue(&mut self, work: Queued) {
@@ -387,7 +349,7 @@ impl Worker {
         if let Err(fault) = self.arrangements.follow(&plan, self.time) {
             self.fail(fault);
         }
-        (self.plan, self.plan_is_new) = (plan, true);
+        (self.plan, self.plan_is_new, self.advanced) = (plan, true, Advanced::Any);
     }
 
     fn fail(&mut self, fault: Fault) {
@@ -436,7 +398,7 @@ impl Worker {
         if was_rebuilding && !background.is_rebuilding() {
             self.events.push_back(Event::Rebuilt);
         }
-        Ok(moved)
+        Ok(moved.inspect(|view| self.advanced.note(*view)).is_some())
     }
 
     fn step_foreground(&mut self) -> Result<bool> {
@@ -450,6 +412,7 @@ impl Worker {
             Progress::Moved => return Ok(true),
             Progress::Done(milestone) => milestone,
         };
+        self.advanced = Advanced::Any;
         if let Milestone::Opened { stage_summary, .. } = &milestone
             && let Err(fault) = stage_summary.check_plan(rounds.links.me)
         {

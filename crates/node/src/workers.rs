@@ -3,6 +3,8 @@
 //! A step is short, so no call waits long. Everything that a worker reports names its generation, so that what was
 //! on its way when a generation ended is recognised.
 
+mod readers;
+
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -21,6 +23,7 @@ use crate::growth::Growth;
 use crate::memory::spill::{Mover, Spill};
 use crate::memory::{Mark, Memory, turns};
 use crate::system::{CpuClock, Effort, thread_cpu_time, thread_work_time};
+use readers::WaitingReader;
 
 /// What a worker's thread owns.
 #[derive(Default)]
@@ -44,17 +47,10 @@ pub struct WorkerState {
     cannot_spill: bool,
     /// When the generation's tables were loaded, while its views have yet to return to the tick.
     recovering_since: Option<Instant>,
-    readers: Vec<WaitingReader>,
+    readers: BTreeMap<ArrangementId, Vec<WaitingReader>>,
     overflow: Overflow,
     /// What [`Memory::set_shedding`] was last told.
     is_shedding: bool,
-}
-
-struct WaitingReader {
-    generation: Generation,
-    arrangement: ArrangementId,
-    through: Time,
-    reply: oneshot::Sender<Reader>,
 }
 
 /// Once inserts have stopped, views still grow by their copies of what was accepted before. If that stops deletes too, they
@@ -249,7 +245,7 @@ impl Workers {
     ) -> impl Future<Output = Option<Reader>> + use<> {
         let (reply, answer) = oneshot::channel();
         self.tell(worker, move |worker_state| {
-            worker_state.readers.push(WaitingReader { generation, arrangement, through, reply })
+            worker_state.answer_or_keep(arrangement, WaitingReader { generation, through, reply })
         });
         async { answer.await.ok() }
     }
@@ -318,19 +314,6 @@ impl WorkerState {
                 None
             }
             Err(cause) => resume_unwind(cause),
-        }
-    }
-
-    fn answer_readers(&mut self) {
-        for waiting in std::mem::take(&mut self.readers) {
-            if waiting.generation != self.generation || waiting.reply.is_closed() {
-                continue;
-            }
-            let complete = self.loaded && self.worker.frontier(waiting.arrangement) >= Some(waiting.through);
-            match complete.then(|| self.worker.reader(waiting.arrangement)).flatten() {
-                Some(reader) => _ = waiting.reply.send(reader),
-                None => self.readers.push(waiting),
-            }
         }
     }
 }

@@ -144,20 +144,20 @@ impl Background {
         self.slow_resume_at = (self.ticks + 2).next_multiple_of(RESUMING_TICKS);
     }
 
-    /// Does a step of the next round that can move, and says whether there was one.
+    /// Does a step of the next round that can move, if there is one, and gives its view.
     pub fn step(
         &mut self,
         clock: Clock,
         is_tick_open: bool,
         arrangements: &mut Arrangements,
         links: &mut Links,
-    ) -> Result<bool> {
+    ) -> Result<Option<ArrangementId>> {
         let mut with_jobs = (0..self.tasks.len()).filter(|&position| self.tasks[position].round.has_jobs());
         let first_held_back = with_jobs.nth(MAX_COMPUTING_ROUNDS).unwrap_or(usize::MAX);
         let has_time = !is_tick_open || self.long_steps_time < MAX_LONG_STEPS_TIME;
         let turn = self.turn.min(self.tasks.len());
         for position in (turn..self.tasks.len()).chain(0..turn) {
-            let Task { round, awaited, is_slow, .. } = &mut self.tasks[position];
+            let Task { view, ref mut round, ref awaited, ref mut is_slow, .. } = self.tasks[position];
             if !awaited.is_empty() {
                 continue;
             }
@@ -178,9 +178,9 @@ impl Background {
                 Progress::Moved => self.turn = position + 1,
                 Progress::Done(_) => self.finish(position, arrangements),
             }
-            return Ok(true);
+            return Ok(Some(view));
         }
-        Ok(false)
+        Ok(None)
     }
 
     fn finish(&mut self, position: usize, arrangements: &Arrangements) {

@@ -83,6 +83,7 @@ impl Worker {
                 rounds.background.end_tick(self.time, round.allowance.longest_step);
                 round.await_all(&rounds.links);
                 *phase = Phase::Confirming;
+                self.advanced = super::Advanced::Any;
             }
             Progress::Done(_) => {
                 self.events.extend(withheld.take());
