@@ -54,8 +54,6 @@ spec:
   serviceName: deltrie
   replicas: 3
   podManagementPolicy: Parallel
-  # Time for a restarted node's copies to become whole before the next is restarted. Raise it with the data's size.
-  minReadySeconds: 120
   selector:
     matchLabels: {app: deltrie}
   template:
@@ -99,8 +97,11 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: 7402, path: /ready}
-            periodSeconds: 5
+            # The disruption budget and rolling updates take the next pod once this passes. So it waits for whole
+            # copies, and then for a second success, by which time the node's vote counts again.
+            httpGet: {scheme: HTTPS, port: 7402, path: /whole}
+            periodSeconds: 3
+            successThreshold: 2
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /credentials, readOnly: true}

@@ -82,7 +82,7 @@ impl Ports {
         Ok(Self { postgres, flight, http, http_server, config, local_host })
     }
 
-    /// Answers `/health` and `/ready` until `start` is done. Other clients wait for [`Self::serve`].
+    /// Answers `/health`, `/ready` and `/whole` until `start` is done. Other clients wait for [`Self::serve`].
     pub async fn answer_checks_during<T>(&mut self, start: impl Future<Output = T>) -> T {
         tokio::select! {
             started = start => started,

@@ -11,6 +11,7 @@ mod core;
 mod deadline;
 mod errors;
 mod growth;
+mod healing;
 mod history;
 mod hot_keys;
 mod memory;
@@ -487,6 +488,11 @@ impl Node {
     /// Whether this node is a member of a cluster that is committing ticks.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready()
+    }
+
+    /// Whether the copies that went with its last process have been made up for. Until then no other node should be removed.
+    pub fn has_healed(&self) -> bool {
+        self.0.has_healed.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// For the parts above this one that speak to their like on other nodes.

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use control::{Control, Witnessed};
 use exchange::{ClusterId, Network, NetworkConfig};
@@ -21,7 +22,7 @@ use crate::status::Meters;
 use crate::tick::{Report, Shell};
 use crate::workers::Workers;
 use crate::write::Ingest;
-use crate::{Config, blame, history, status, system};
+use crate::{Config, blame, healing, history, status, system};
 
 const SYSTEM_ERROR: SqlState = SqlState::new(b"58000");
 
@@ -37,6 +38,8 @@ pub struct Parts {
     pub serving: Arc<Serving>,
     pub meters: Meters,
     pub history: Mutex<History>,
+    /// See [`healing`].
+    pub has_healed: AtomicBool,
 }
 
 /// It is boxed so that it is compiled in this crate, and not in its caller.
@@ -75,6 +78,7 @@ async fn assemble(config: Config) -> Result<Arc<Parts>> {
     let parts = Arc::new(Parts {
         meters: Meters::default(),
         history: Mutex::default(),
+        has_healed: AtomicBool::new(false),
         config,
         core,
         network,
@@ -88,6 +92,7 @@ async fn assemble(config: Config) -> Result<Arc<Parts>> {
     tokio::spawn(parts.ingest.clone().trim_idle_producers(parts.workers.clone(), parts.config.producer_idle_time));
     status::serve(&parts);
     tokio::spawn(history::keep(parts.clone()));
+    tokio::spawn(healing::watch(parts.clone()));
 
     let running = parts.clone();
     let drive = tokio::spawn(async move {

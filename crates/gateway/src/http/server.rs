@@ -41,7 +41,10 @@ impl Server {
 
     /// Connections that it has accepted go on after this is dropped.
     pub async fn accept(&self, listener: &mut Listener) -> Infallible {
-        let checks = Router::new().route("/health", get(async || "alive\n")).route("/ready", get(ready));
+        let checks = Router::new()
+            .route("/health", get(async || "alive\n"))
+            .route("/ready", get(ready))
+            .route("/whole", get(whole));
         let router = checks.fallback(once_started).with_state(self.started.clone());
         loop {
             tokio::spawn(answer(listener.accept().await, self.tls.clone(), router.clone()));
@@ -62,6 +65,14 @@ async fn ready(State(started): State<Started>) -> (StatusCode, &'static str) {
         (StatusCode::OK, "ready\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+async fn whole(State(started): State<Started>) -> (StatusCode, &'static str) {
+    if started.get().is_some_and(|(node, _)| node.has_healed()) {
+        ready(State(started)).await
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready, or shards are short of copies\n")
     }
 }
 
