@@ -18,6 +18,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::connection::{self, ClusterId, Connection, Hello, OtherBuild, Purpose, Tls, clusters_differ};
+use crate::mesh::Dialled;
 use crate::names::Names;
 use crate::outbox::Counters;
 use crate::pending_connections::PendingConnections;
@@ -75,6 +76,8 @@ pub struct Traffic {
     pub writes: u64,
     /// Connections that are open now.
     pub links: usize,
+    /// Connections that it has tried to make.
+    pub dials: u64,
 }
 
 /// Cheap to clone, and usable from any thread. It runs until [`Network::close`].
@@ -95,6 +98,7 @@ struct Shared {
     links: Mutex<HashMap<LinkKey, Arc<Link>>>,
     names: Names,
     pending_connections: PendingConnections,
+    dialled: Dialled,
     foreign_callers: Mutex<BTreeSet<Address>>,
     other_build_called: Mutex<Option<Instant>>,
     counters: Arc<Counters>,
@@ -141,6 +145,7 @@ impl Network {
             links: Mutex::default(),
             names: Names::default(),
             pending_connections: PendingConnections::default(),
+            dialled: Dialled::default(),
             foreign_callers: Mutex::default(),
             other_build_called: Mutex::default(),
             counters: Arc::default(),
@@ -298,6 +303,7 @@ impl Network {
             bytes: counters.bytes.load(Ordering::Relaxed),
             writes: counters.writes.load(Ordering::Relaxed),
             links: self.0.policy.receiver_count(),
+            dials: counters.dials.load(Ordering::Relaxed),
         }
     }
 
@@ -321,6 +327,10 @@ impl Network {
         &self.0.pending_connections
     }
 
+    pub(crate) fn dialled(&self) -> &Dialled {
+        &self.0.dialled
+    }
+
     /// All that this node has sent, and the answers that it has received, which have its copies and its readers' rows.
     pub fn moved_bytes(&self) -> u64 {
         self.0.counters.bytes.load(Ordering::Relaxed) + self.0.counters.received_answer_bytes.load(Ordering::Relaxed)
@@ -335,6 +345,7 @@ impl Network {
             return Err(Error::Unreachable { peer: peer.clone(), refused: false, reason: reason.to_owned() });
         }
         if peer != self.address() {
+            self.0.counters.dials.fetch_add(1, Ordering::Relaxed);
             return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref(), &self.0.names).await;
         }
         let [near, far] = connection::pipe(&self.hello(purpose));

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
 use bytes::{Buf, Bytes};
@@ -31,11 +31,14 @@ pub(crate) struct Counters {
     pub messages: AtomicU64,
     pub bytes: AtomicU64,
     pub writes: AtomicU64,
+    pub dials: AtomicU64,
     pub received_answer_bytes: AtomicU64,
 }
 
 pub(crate) struct Outbox {
     queue: Mutex<Vec<Bytes>>,
+    /// Whether it has its last message. Changed only while the queue is locked.
+    has_ended: AtomicBool,
     /// Locked apart from the queue, so that pushing never waits for a write.
     socket: Mutex<Option<Socket>>,
     queued_bytes: AtomicUsize,
@@ -64,6 +67,7 @@ impl Outbox {
     pub fn new(counters: Arc<Counters>) -> Self {
         Self {
             queue: Mutex::default(),
+            has_ended: AtomicBool::new(false),
             socket: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             writable: Arc::default(),
@@ -94,7 +98,20 @@ impl Outbox {
 
     /// Queues messages with no others between them.
     pub fn push_all(&self, messages: impl IntoIterator<Item = Message>) {
+        self.push_unless_ended(messages, false);
+    }
+
+    /// Queues a last message, unless there has been one. Any that are pushed later are dropped.
+    pub fn end_with(&self, message: Message) {
+        self.push_unless_ended([message], true);
+        self.writable.0.notify_one();
+    }
+
+    fn push_unless_ended(&self, messages: impl IntoIterator<Item = Message>, ends: bool) {
         let mut queue = self.queue.lock();
+        if self.has_ended.fetch_or(ends, Ordering::AcqRel) {
+            return;
+        }
         for message in messages {
             self.counters.messages.fetch_add(1, Ordering::Relaxed);
             self.queued_bytes.fetch_add(message.size_bytes(), Ordering::AcqRel);
@@ -127,6 +144,11 @@ impl Outbox {
 
     /// Keeps writing until the connection fails. The socket is closed when this ends or is dropped.
     pub async fn drive(&self, writer: Writer) -> io::Error {
+        self.drive_to_end(writer).await.err().unwrap_or_else(|| io::Error::other("all has been sent"))
+    }
+
+    /// The same, but it gives the socket back once the message of [`Outbox::end_with`] has been written.
+    pub async fn drive_to_end(&self, writer: Writer) -> io::Result<Writer> {
         struct Close<'a>(&'a Outbox);
         impl Drop for Close<'_> {
             fn drop(&mut self) {
@@ -136,12 +158,13 @@ impl Outbox {
         let _close = Close(self);
         *self.socket.lock() = Some(Socket { writer, unwritten: VecDeque::new(), failure: None });
         loop {
-            if let Some(socket) = self.socket.lock().as_mut() {
-                if let Some(error) = socket.failure.take() {
-                    return error;
-                }
-                if let Poll::Ready(Err(error)) = self.write(socket) {
-                    return error;
+            {
+                let mut guard = self.socket.lock();
+                let socket = guard.as_mut().expect("only its driver takes the socket");
+                socket.failure.take().map_or(Ok(()), Err)?;
+                let has_ended = self.has_ended.load(Ordering::Acquire);
+                if self.write(socket)?.is_ready() && has_ended {
+                    return Ok(guard.take().expect("it has just been written to").writer);
                 }
             }
             self.flush();

@@ -1,4 +1,4 @@
-//! Fences generations: each has connections of its own.
+//! Fences generations: a connection is for one at a time.
 //!
 //! A connection made for a generation that this node has not entered waits here, unread, so its
 //! frames stay with the sender's credit and TCP. One made for an earlier generation is closed.

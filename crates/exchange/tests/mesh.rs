@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::{Member, Mesh, Network, NetworkConfig, Port, Shape};
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use repr::{ArrangementId, Exchange, Frame, Generation, Received, RoundId, Stream, Time, WorkerId};
 use tokio::sync::Notify;
@@ -232,6 +233,68 @@ async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped
         assert_eq!(workers[0].receive(tick(1)).await, Received::Frame(frame(0, 0, 2)));
         assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
         assert_eq!(mesh.channel().receive().await, Some((early, vec!["2".into()])));
+    }
+}
+
+/// Both nodes enter `generation` and send each other its number, in a frame and in a channel message. Each must get only that.
+async fn greet_each_other(cluster: &Cluster, generation: u8) -> Vec<(Mesh, Vec<Worker>)> {
+    let mut nodes = Vec::from_iter((0..2).map(|node| cluster.enter(node, generation.into(), &[])));
+    for (other, (mesh, workers)) in [1, 0].into_iter().zip(&mut nodes) {
+        workers[0].port.send(tick(1), WorkerId(other), frame(generation.into(), 0, 1));
+        workers[0].port.finish(tick(1), Bytes::new());
+        mesh.channel().send(other as usize, vec![vec![generation].into()]);
+    }
+    for (other, (mesh, workers)) in [1, 0].into_iter().zip(&mut nodes) {
+        assert_eq!(workers[0].receive(tick(1)).await, Received::Frame(frame(generation.into(), 0, 1)));
+        assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
+        let channel_message = timeout(TIME_LIMIT, mesh.channel().receive()).await.unwrap();
+        assert_eq!(channel_message, Some((other, vec![vec![generation].into()])));
+    }
+    assert!(nodes.iter().all(|(mesh, _)| mesh.broken().now_or_never().is_none()));
+    nodes
+}
+
+fn dials(cluster: &Cluster) -> u64 {
+    cluster.networks.iter().map(|network| network.traffic().dials).sum()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn generations_keep_their_connections_and_get_nothing_that_an_earlier_one_sent() {
+    const GENERATIONS: u8 = 40;
+    let cluster = Cluster::new(&[1, 1]).await;
+    let mut stragglers = Vec::new();
+    for generation in 1..=GENERATIONS {
+        let nodes = greet_each_other(&cluster, generation).await;
+        stragglers.drain(..).for_each(|straggler: tokio::task::JoinHandle<()>| straggler.abort());
+        for (other, (mesh, mut workers)) in [1, 0].into_iter().zip(nodes) {
+            let channel = mesh.channel();
+            // More than a receiver takes before it stops reading.
+            (0..40).for_each(|_| channel.send(other as usize, vec!["stale".into()]));
+            stragglers.push(tokio::spawn(async move {
+                loop {
+                    workers[0].port.send(tick(1), WorkerId(other), frame(0, 0, 100));
+                    channel.send(other as usize, vec!["stale".into()]);
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            }));
+        }
+    }
+    // A generation has three. A busy machine may be late with a few.
+    assert!(dials(&cluster) < u64::from(GENERATIONS), "{}", dials(&cluster));
+}
+
+#[tokio::test]
+async fn a_link_that_has_broken_is_made_afresh_in_the_next_generation() {
+    for cutter in 0..2 {
+        let cluster = Cluster::new(&[1, 1]).await;
+        let nodes = greet_each_other(&cluster, 1).await;
+        let (network, peer) = (&cluster.networks[cutter], &cluster.members[1 - cutter].address);
+        network.cut(peer);
+        nodes[cutter].0.broken().await;
+        network.mend(peer);
+        drop(nodes);
+        greet_each_other(&cluster, 2).await;
+        assert!(dials(&cluster) > 3);
     }
 }
 

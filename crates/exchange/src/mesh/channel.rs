@@ -14,8 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Shared;
-use crate::Error;
-use crate::connection::{Connection, Purpose};
+use super::link::{End, Kept, Kind, message};
 use crate::outbox::Outbox;
 use crate::wire::Message;
 
@@ -86,10 +85,17 @@ impl Channel {
     }
 
     fn outbox(&self, to: usize) -> Arc<Outbox> {
-        let mut outboxes = self.0.channel.outboxes.lock();
+        self.0.channel_to(to, None)
+    }
+}
+
+impl Shared {
+    /// Opens the link if that is yet to be done.
+    pub(super) fn channel_to(self: &Arc<Self>, to: usize, kept: Option<Kept>) -> Arc<Outbox> {
+        let mut outboxes = self.channel.outboxes.lock();
         let outbox = outboxes.entry(to).or_insert_with(|| {
-            let outbox = Arc::new(Outbox::new(self.0.network.counters()));
-            self.0.spawn(to, |shared| dispatch(shared, to, outbox.clone()));
+            let outbox = Arc::new(Outbox::new(self.network.counters()));
+            self.open(to, Kind::Channel, kept, Sender(outbox.clone()));
             outbox
         });
         outbox.clone()
@@ -101,39 +107,59 @@ fn messages(channel_message: Vec<Bytes>) -> Vec<Message> {
     let (mut messages, mut parts, mut bytes) = (Vec::new(), Vec::new(), 0);
     for part in channel_message {
         if bytes >= MESSAGE_BYTES || parts.len() == MESSAGE_PARTS {
-            messages.push(Message::new(&false, std::mem::take(&mut parts)));
+            messages.push(message(&false, std::mem::take(&mut parts)));
             bytes = 0;
         }
         bytes += part.len();
         parts.push(part);
     }
-    messages.push(Message::new(&true, parts));
+    messages.push(message(&true, parts));
     messages
 }
 
-async fn dispatch(shared: Arc<Shared>, to: usize, outbox: Arc<Outbox>) -> Error {
-    let Connection { peer, mut reader, writer } = match shared.dial(to, Purpose::Channel(shared.generation)).await {
-        Ok(connection) => connection,
-        Err(error) => return error,
-    };
-    let hang_up = async { reader.next::<()>().await.err().unwrap_or_else(|| io::Error::other("the peer wrote back")) };
-    shared.until_failure(to, &peer, hang_up, outbox.drive(writer)).await
+struct Sender(Arc<Outbox>);
+
+impl End for Sender {
+    type Head = ();
+
+    fn outbox(&self) -> &Outbox {
+        &self.0
+    }
+
+    async fn receive(&self, (): (), _: Vec<Bytes>) -> io::Result<()> {
+        Err(io::Error::other("the peer wrote back"))
+    }
 }
 
-pub(super) async fn collect(shared: Arc<Shared>, from: usize, mut connection: Connection) -> Error {
-    let reading = async {
-        let mut earlier = Vec::new();
-        loop {
-            match connection.reader.next().await {
-                Ok((false, parts)) => earlier.extend(parts),
-                Ok((true, parts)) => {
-                    let parts = std::mem::take(&mut earlier).into_iter().chain(parts).collect();
-                    let _slot = shared.channel.slots.clone().acquire_owned().await.ok();
-                    _ = shared.channel.arrivals.send(ChannelMessage { from, parts, _slot });
-                }
-                Err(error) => return error,
-            }
+pub(super) struct Receiver {
+    shared: Arc<Shared>,
+    from: usize,
+    /// Of the channel message that has yet to end.
+    earlier: Mutex<Vec<Bytes>>,
+    /// It carries only the mark that ends the generation.
+    outbox: Outbox,
+}
+
+impl Receiver {
+    pub fn new(shared: &Arc<Shared>, from: usize) -> Self {
+        Self { shared: shared.clone(), from, earlier: Mutex::default(), outbox: Outbox::new(shared.network.counters()) }
+    }
+}
+
+impl End for Receiver {
+    type Head = bool;
+
+    fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    async fn receive(&self, is_last: bool, parts: Vec<Bytes>) -> io::Result<()> {
+        self.earlier.lock().extend(parts);
+        if is_last {
+            let (channel, parts) = (&self.shared.channel, std::mem::take(&mut *self.earlier.lock()));
+            let _slot = channel.slots.clone().acquire_owned().await.ok();
+            _ = channel.arrivals.send(ChannelMessage { from: self.from, parts, _slot });
         }
-    };
-    shared.until_failure(from, &connection.peer, reading, std::future::pending()).await
+        Ok(())
+    }
 }

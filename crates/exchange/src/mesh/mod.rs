@@ -2,12 +2,13 @@
 //!
 //! Two nodes whose workers are neighbours share one connection, and workers of one node pass frames
 //! in memory. What one worker sends another arrives in order and once, or the mesh reports a broken
-//! link. It never mends one: a generation with a broken link is over.
+//! link. It never mends one: a generation with a broken link is over. Those that work are kept for the next (`link`).
 //!
 //! Links can't deadlock, because reading never waits for a worker. What a worker has not yet taken
 //! is bounded by credit, which is kept apart for each stream and each pair of workers.
 
 mod channel;
+mod link;
 mod mailbox;
 mod port;
 
@@ -16,7 +17,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,15 +27,13 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::channel::Channel;
 use self::channel::ChannelState;
+pub(crate) use self::link::Dialled;
+use self::link::{End, Kind, message};
 use self::mailbox::Mailbox;
 pub use self::port::Port;
-use crate::connection::{Connection, Hello, Purpose};
+use crate::connection::Connection;
 use crate::outbox::Outbox;
-use crate::wire::{Message, Reader};
 use crate::{Address, Error, Network, Shape};
-
-const DIAL_ATTEMPTS: usize = 3;
-const DIAL_PAUSE: Duration = Duration::from_millis(100);
 
 /// A node of a generation. Workers are numbered through the members, in their order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,7 +43,7 @@ pub struct Member {
     pub workers: u32,
 }
 
-/// Dropping it closes all its links, and its ports then stay pending for ever.
+/// Dropping it ends all its links, and its ports then stay pending for ever.
 pub struct Mesh(Arc<Shared>);
 
 #[derive(Serialize, Deserialize)]
@@ -121,13 +119,15 @@ impl Mesh {
         wake: impl Fn(usize) + Send + Sync + 'static,
     ) -> (Self, Vec<Port>) {
         let shared = Arc::new(Shared::new(shape, network, generation, members, Arc::new(wake)));
+        let mut kept = network.dialled().take();
         for &node in shared.links.keys().filter(|&&node| node > shared.me) {
-            shared.spawn(node, |shared| async move {
-                match shared.dial(node, Purpose::Mesh(generation)).await {
-                    Ok(connection) => shared.carry(node, connection).await,
-                    Err(error) => error,
-                }
-            });
+            let kept = kept.remove(&(members[node].address.clone(), Kind::Frames));
+            shared.open(node, Kind::Frames, kept, Frames(shared.clone(), node));
+        }
+        for ((address, _), kept) in kept.into_iter().filter(|((_, kind), _)| *kind == Kind::Channel) {
+            if let Some(node) = shared.node_at(&address) {
+                shared.channel_to(node, Some(kept));
+            }
         }
         let host = Arc::downgrade(&shared);
         let host = move |connection| {
@@ -225,77 +225,20 @@ impl Shared {
         self.links.get(&node_of(&self.nodes, worker))
     }
 
-    /// Runs a link to `node` until the mesh closes, and reports if it ends sooner.
-    fn spawn<F: Future<Output = Error> + Send + 'static>(
-        self: &Arc<Self>,
-        node: usize,
-        run: impl FnOnce(Arc<Self>) -> F,
-    ) {
-        let (shared, run) = (self.clone(), run(self.clone()));
-        self.network.runtime().spawn(async move {
-            if let Some(error) = shared.closed.run_until_cancelled(run).await {
-                tracing::debug!(generation = %shared.generation, %error, "a link of the mesh broke");
-                shared.broken.send_modify(|first| _ = first.get_or_insert((shared.nodes[node].0.clone(), error)));
-            }
-        });
-    }
-
-    async fn dial(&self, node: usize, purpose: Purpose) -> Result<Connection, Error> {
-        let address = &self.nodes[node].0;
-        for _ in 1..DIAL_ATTEMPTS {
-            match self.network.dial(address, purpose).await {
-                Err(Error::Unreachable { refused: false, .. } | Error::Unresolved { .. }) => {
-                    tokio::time::sleep(DIAL_PAUSE).await
-                }
-                settled => return settled,
-            }
-        }
-        self.network.dial(address, purpose).await
-    }
-
     /// Takes a connection that a peer made for this generation.
     fn welcome(self: &Arc<Self>, connection: Connection) {
-        let Some(node) = self.nodes.iter().position(|(address, _)| *address == connection.peer.address) else { return };
-        match connection.peer.purpose {
-            Purpose::Channel(_) => self.spawn(node, |shared| channel::collect(shared, node, connection)),
-            _ if self.awaited.lock().remove(&node) => {
-                self.spawn(node, |shared| async move { shared.carry(node, connection).await });
+        let Some(node) = self.node_at(&connection.peer.address) else { return };
+        match Kind::of(connection.peer.purpose) {
+            Kind::Channel => self.accept(node, connection, channel::Receiver::new(self, node)),
+            Kind::Frames if self.awaited.lock().remove(&node) => {
+                self.accept(node, connection, Frames(self.clone(), node))
             }
-            _ => {}
+            Kind::Frames => {}
         }
     }
 
-    async fn carry(&self, node: usize, Connection { peer, reader, writer }: Connection) -> Error {
-        self.until_failure(node, &peer, self.read(node, reader), self.links[&node].drive(writer)).await
-    }
-
-    async fn until_failure(
-        &self,
-        node: usize,
-        peer: &Hello,
-        reading: impl Future<Output = io::Error>,
-        writing: impl Future<Output = io::Error>,
-    ) -> Error {
-        let address = &self.nodes[node].0;
-        let both =
-            async { Error::broken(address, tokio::select! { error = reading => error, error = writing => error }) };
-        self.network.while_welcome(peer.clone(), both).await
-    }
-
-    async fn read(&self, node: usize, mut reader: Reader) -> io::Error {
-        loop {
-            let (head, parts) = match reader.next().await {
-                Ok(message) => message,
-                Err(error) => return error,
-            };
-            let (Head::Frame { from, .. }
-            | Head::End { from, .. }
-            | Head::Credit { from, .. }
-            | Head::Reopen { from, .. }) = head;
-            if node_of(&self.nodes, from) != node || self.deliver(head, parts).is_none() {
-                return io::Error::other("the peer has another idea of the generation's members or streams");
-            }
-        }
+    fn node_at(&self, address: &Address) -> Option<usize> {
+        self.nodes.iter().position(|(member, _)| member == address)
     }
 
     /// Hands a message to the local workers that it is for. `None` if it makes no sense here.
@@ -322,11 +265,32 @@ impl Shared {
         if self.last_reopened.fetch_max(tick.0, Ordering::SeqCst) < tick.0 {
             let head = Head::Reopen { from: WorkerId(self.local_workers().start), tick };
             for link in self.links.values() {
-                link.push(Message::new(&head, Vec::new()));
+                link.push(message(&head, Vec::new()));
                 link.flush();
             }
             self.mailboxes.iter().for_each(Mailbox::wake);
         }
+    }
+}
+
+/// This node's end of the link that carries frames to and from another.
+struct Frames(Arc<Shared>, usize);
+
+impl End for Frames {
+    type Head = Head;
+
+    fn outbox(&self) -> &Outbox {
+        &self.0.links[&self.1]
+    }
+
+    async fn receive(&self, head: Head, parts: Vec<Bytes>) -> io::Result<()> {
+        let Self(shared, node) = self;
+        let (Head::Frame { from, .. } | Head::End { from, .. } | Head::Credit { from, .. } | Head::Reopen { from, .. }) =
+            head;
+        if node_of(&shared.nodes, from) != *node || shared.deliver(head, parts).is_none() {
+            return Err(io::Error::other("the peer has another idea of the generation's members or streams"));
+        }
+        Ok(())
     }
 }
 

@@ -13,11 +13,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use repr::{Exchange, Frame, Received, Stream, Time, WorkerId};
 
+use super::link::message;
 use super::mailbox::{Mailbox, Refund};
 use super::{Head, Shared, node_of};
 use crate::Shape;
 use crate::outbox::{Counters, Outbox};
-use crate::wire::Message;
 
 const WRITE_BYTES: usize = 256 << 10;
 
@@ -53,7 +53,7 @@ impl Port {
     fn pass(&self, to: WorkerId, head: Head, parts: Vec<Bytes>) -> Option<&Outbox> {
         let link = self.shared.link(to);
         match link {
-            Some(link) => link.push(Message::new(&head, parts)),
+            Some(link) => link.push(message(&head, parts)),
             None => self.shared.deliver(head, parts).expect("a worker sends only to its neighbours"),
         }
         link
@@ -104,7 +104,7 @@ impl Exchange for Port {
         self.mailbox().finish_sending(stream);
         let end = || Head::End { stream, from: self.me };
         for node in &self.hops[usize::from(stream.hop)].nodes {
-            self.shared.links[node].push(Message::new(&end(), vec![stage_summary.clone()]));
+            self.shared.links[node].push(message(&end(), vec![stage_summary.clone()]));
         }
         // There need be no neighbour on this node.
         let _ = self.shared.deliver(end(), vec![stage_summary]);
