@@ -213,3 +213,24 @@ fn a_key_of_few_wide_rows_is_spread_once_every_node_has_room_to_move_it() {
     assert!(!reader.hot_keys(Time::MIN, cluster.time).moves_in(Time(20 * TICK_MS), cluster.time));
     assert_eq!(cluster.count(TABLE), Some(1_000));
 }
+
+#[test]
+fn the_history_since_a_checkpoint_is_let_go_only_if_that_frees_much() {
+    for replaces_rows in [false, true] {
+        let mut cluster = Cluster::new(table(DataType::Int64));
+        let lot = |number: i64| numbers(4000 * number..4000 * (number + 1), i64::MAX);
+        cluster.tick(lot(0));
+        let saved = cluster.time;
+        cluster.workers.iter_mut().for_each(|worker| worker.set_checkpoints(saved, saved));
+        for number in 1..40 {
+            let mut retractions = if replaces_rows { lot(number - 1) } else { Vec::new() };
+            retractions.iter_mut().for_each(|input| input.updates.diffs = vec![-1; 4000].into());
+            cluster.tick(lot(number).into_iter().chain(retractions).collect());
+            let time = cluster.time;
+            cluster.workers.iter_mut().for_each(|worker| worker.commit(time, time, &BTreeMap::new()));
+            while cluster.step() {}
+        }
+        let can_follow = |worker: &Worker| worker.image(cluster.time).unwrap().can_follow(saved);
+        assert!(cluster.workers.iter().all(|worker| can_follow(worker) != replaces_rows), "{replaces_rows}");
+    }
+}

@@ -6,6 +6,7 @@ use repr::{ArrangementId, Time};
 use trace::SpineStats;
 
 use super::Worker;
+use super::image::freeable_bytes;
 use crate::shards::ViewState;
 
 /// One worker's figures for one arrangement.
@@ -48,11 +49,7 @@ impl Worker {
     pub fn history_bytes(&self, id: ArrangementId, after: Time) -> usize {
         let needed = self.arrangements.needed_since(self.time, self.time, &BTreeMap::new());
         let held = self.plan.upstream(id).into_iter().filter(|id| needed.get(id).is_some_and(|since| after < *since));
-        let freed = |spine: &trace::Spine| {
-            let SpineStats { stored_bytes, live_bytes, .. } = spine.stats();
-            stored_bytes.saturating_sub(live_bytes).min(spine.bytes_after(after))
-        };
-        held.flat_map(|id| self.arrangements[id].spines()).map(|(_, spine)| freed(spine)).sum()
+        held.flat_map(|id| self.arrangements[id].spines()).map(|(_, spine)| freeable_bytes(spine, after)).sum()
     }
 
     pub fn stats(&self) -> Vec<ArrangementStats> {
