@@ -1,8 +1,10 @@
-"""A connection to one node at a time, which moves to the next when that one fails."""
+"""A connection to one node at a time, which moves to the next when that one fails, and can go back to the first."""
 
+import contextlib
 import dataclasses
 import json
 import re
+import threading
 import time
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -26,6 +28,10 @@ _GRPC_OPTIONS = [
 _PING_TIMEOUTS_S = [1, 1, 8, 64]
 _UNANSWERED_PING = re.compile("ping timeout|keepalive", re.IGNORECASE)
 _RETRY_PAUSE_S = 0.1
+# The first node is asked this often whether it is back, and has this long to answer.
+_ASK_HOME_S = 1
+# Changing nodes delays a producer's batches by a tick or two, so it is not done often for a node that fails it again.
+_RETURN_SPACING_S = 10
 
 
 @dataclasses.dataclass(frozen=True)
@@ -48,6 +54,9 @@ class Nodes:
         self._client: flight.FlightClient | None = None
         self._failing_since: float | None = None
         self._unanswered_pings = 0
+        self._home = first
+        self._has_seen_home = threading.Event()
+        self._next_question = 0.0
         self.position = first
         self.options = flight.FlightCallOptions(headers=settings.headers)
 
@@ -67,6 +76,7 @@ class Nodes:
         """Raises `failure` instead if there has been no progress for too long."""
         self.close()
         self.position += 1
+        self._has_seen_home.clear()
         self._unanswered_pings += bool(_UNANSWERED_PING.search(failure.message))
         if self._failing_since is None:
             self._failing_since = time.monotonic()
@@ -75,6 +85,32 @@ class Nodes:
         else:
             self._failing_since = None
             raise failure
+
+    def sees_home(self, producer: str) -> bool:
+        """Whether the first node, having been left, has since given a producer's last number. Only a member can.
+
+        It never waits: the question is asked on another thread, if one is due.
+        """
+        is_away = (self.position - self._home) % len(self._settings.locations) != 0
+        if is_away and time.monotonic() >= self._next_question:
+            self._next_question = time.monotonic() + _ASK_HOME_S
+            # Python starts no threads in an `atexit` handler.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._ask_home, args=[producer], daemon=False).start()
+        return is_away and self._has_seen_home.is_set()
+
+    def _ask_home(self, producer: str) -> None:
+        has_seen_home = self._has_seen_home
+        with contextlib.closing(Nodes(self._settings, self._home)) as home, contextlib.suppress(Error), translated():
+            home.options = flight.FlightCallOptions(headers=self._settings.headers, timeout=_ASK_HOME_S)
+            home.act(home.client(), "producer", {"producer": producer})
+            has_seen_home.set()
+
+    def go_home_if_seen(self) -> None:
+        if self._has_seen_home.is_set():
+            self.close()
+            self.position, self._has_seen_home = self._home, threading.Event()
+            self._next_question = time.monotonic() + _RETURN_SPACING_S
 
     def anywhere(self, request: Callable[[flight.FlightClient], T]) -> T:
         """Tries one node after another, so the `request` must be one that can be made twice."""

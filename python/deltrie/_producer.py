@@ -1,7 +1,7 @@
 """A producer that outlives any node.
 
 Each batch is numbered once, and kept until it is acknowledged. When a stream fails, the others go to another node under
-the same numbers, so each takes effect exactly once.
+the same numbers, so each takes effect exactly once. It goes back to its first node once that serves again.
 
 It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from a node that
 was only paused. The cluster knows such a stream by its instance.
@@ -159,7 +159,7 @@ class Producer:
             return None if self._is_closed else self._unanswered[0].schema
 
     def _stream(self, schema: pa.Schema) -> None:
-        """Sends batches until one has other columns or the producer is closed, and waits for their answers."""
+        """Sends batches until one has other columns, its first node is back or it is closed, and waits for their answers."""
         descriptor = flight.FlightDescriptor.for_command(encode(self._command))
         writer, answers = self._nodes.client().do_put(descriptor, schema, self._nodes.options)
         sent, first_new = self.saved, self._last_sent + 1
@@ -167,6 +167,9 @@ class Producer:
         listener.start()
         try:
             while (batch := self._batch_after(sent)) is not None and batch.schema.equals(schema):
+                # Only with a batch in hand: an idle producer keeps its stream, by which it hears of a successor.
+                if self._nodes.sees_home(self._command["producer"]):
+                    break
                 sent += 1
                 self._last_sent = max(self._last_sent, sent)
                 writer.write_with_metadata(batch, encode({"seq": sent}))
@@ -181,6 +184,7 @@ class Producer:
             writer.close()
         if self.saved < sent:
             raise Unavailable("UNAVAILABLE", "a node ended a producer's stream")
+        self._nodes.go_home_if_seen()
 
     def _is_over(self) -> bool:
         return self._is_closed or self._has_stream_ended

@@ -4,6 +4,7 @@
 
 mod evictions;
 mod failure;
+mod home;
 mod login;
 mod producer;
 mod session;
@@ -81,6 +82,8 @@ impl Cluster {
         Client {
             cluster: self.clone(),
             node: client % self.nodes.len(),
+            home: client % self.nodes.len(),
+            returned: None,
             turn: client / self.nodes.len(),
             moved: None,
             flight: None,
@@ -94,6 +97,9 @@ impl Cluster {
 pub struct Client {
     cluster: Cluster,
     node: usize,
+    /// The node that it started at, and when it last went back to it.
+    home: usize,
+    returned: Option<Instant>,
     turn: usize,
     /// When it last changed nodes.
     moved: Option<Instant>,

@@ -1,7 +1,8 @@
 //! A producer that outlives any node.
 //!
 //! Each batch is numbered once and kept until it is answered. When a stream fails, the unanswered
-//! batches go to another node under the same numbers, so each takes effect exactly once.
+//! batches go to another node under the same numbers, so each takes effect exactly once. It goes back to its own node
+//! in the same way, once that serves again.
 //!
 //! It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from
 //! a node that was only paused. The cluster knows such a stream by its instance.
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::evictions::unless;
+use super::home::Sighting;
 use super::{Client, Failure, SILENCE, TIME_LIMIT};
 
 /// A node recognises a producer's last 1,024 batches.
@@ -49,6 +51,12 @@ struct Answer {
     /// The names that its batch was the first to use, if their columns are newer than the producer.
     #[serde(default)]
     later_names: BTreeMap<String, u64>,
+}
+
+/// How a stream ends, unless it fails.
+enum Ending {
+    Done,
+    HomeIsBack,
 }
 
 pub struct Producer<A: Acknowledgements> {
@@ -101,7 +109,11 @@ impl<A: Acknowledgements> Producer<A> {
     pub async fn run(mut self, mut input: mpsc::Receiver<(RecordBatch, A::Tag)>) -> Result<()> {
         loop {
             let failure = match self.stream(&mut input).await {
-                Ok(()) => return Ok(()),
+                Ok(Ending::Done) => return Ok(()),
+                Ok(Ending::HomeIsBack) => {
+                    self.client.go_home();
+                    continue;
+                }
                 Err(Failure::Fatal(error)) => return Err(error.context(self.gave_up())),
                 Err(failure) => failure,
             };
@@ -117,7 +129,7 @@ impl<A: Acknowledgements> Producer<A> {
         format!("producer {} gave up", self.name)
     }
 
-    async fn stream(&mut self, input: &mut mpsc::Receiver<(RecordBatch, A::Tag)>) -> Result<(), Failure> {
+    async fn stream(&mut self, input: &mut mpsc::Receiver<(RecordBatch, A::Tag)>) -> Result<Ending, Failure> {
         let (outgoing, messages) = mpsc::channel(1);
         let descriptor = FlightDescriptor::new_cmd(self.command.to_string());
         outgoing.try_send(self.opening.clone().with_descriptor(descriptor)).expect("a new channel has room");
@@ -128,6 +140,7 @@ impl<A: Acknowledgements> Producer<A> {
         let mut answers = unless(self.client.until_evicted(started), opening).await?.into_inner();
         let opened = Instant::now();
         let (mut sent, mut more) = (0, true);
+        let (mut watching, mut sighting) = (Box::pin(self.client.next_sighting(&self.name)), None::<Sighting>);
         while more || !self.unanswered.is_empty() {
             let room = self.unanswered.len() < MAX_UNANSWERED_BATCHES && self.unanswered_bytes < MAX_UNANSWERED_BYTES;
             tokio::select! {
@@ -135,6 +148,13 @@ impl<A: Acknowledgements> Producer<A> {
                     let answer = answer?.ok_or_else(|| Failure::Broken("a node ended a producer's stream".to_owned()))?;
                     sent = usize::checked_sub(sent, 1).ok_or_else(|| anyhow!("an answer came for no batch"))?;
                     self.accept(&answer.app_metadata)?;
+                    // Only now, when the name is known to be its own: an idle producer must not take it back from a successor.
+                    if more && sighting.as_ref().is_some_and(Sighting::is_current) {
+                        return Ok(Ending::HomeIsBack);
+                    }
+                }
+                latest = &mut watching, if self.client.is_away() => {
+                    (watching, sighting) = (Box::pin(self.client.next_sighting(&self.name)), Some(latest));
                 }
                 // If the stream has ended, the answers say why.
                 Ok(permit) = outgoing.reserve(), if sent < self.unanswered.len() => {
@@ -156,7 +176,7 @@ impl<A: Acknowledgements> Producer<A> {
                 self.progress = Instant::now();
             }
         }
-        Ok(())
+        Ok(Ending::Done)
     }
 
     fn number(&mut self, batch: RecordBatch, tag: A::Tag) -> Result<()> {
