@@ -40,6 +40,10 @@ pub enum Bug {
     OverlappingTail,
     /// A file gets its final name without having been synced.
     UnsyncedPublication,
+    /// Void ticks are taken to be gone from the disk once a later generation has logged anything.
+    TrustedCut,
+    /// A tick counts as saved, though the store entered another generation while it was being written.
+    OvertakenAppend,
     /// A coordinator gives lookups their time as if it were the only voter.
     UnconfirmedLookup,
     /// A voter confirms a coordinator, whoever it has voted for since.

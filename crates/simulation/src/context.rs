@@ -160,6 +160,14 @@ pub fn sync(descriptor: BorrowedFd) -> bool {
     })
 }
 
+/// A file is about to be cut to `bytes`, by the running node if there is one.
+pub fn truncate(descriptor: BorrowedFd, bytes: u64) {
+    if running().is_some() {
+        let file = std::fs::File::from(descriptor.try_clone_to_owned().expect("a descriptor can be copied"));
+        own(|it| it.disk.truncate(&file, bytes));
+    }
+}
+
 /// Whether the running node may give a file the name `to`.
 pub fn may_rename(to: &[u8]) -> bool {
     let fails = to.ends_with(b".pending") && own(|it| it.fails_snapshots);

@@ -4,7 +4,8 @@
 //! [`Image`], from which the next process's files are made. A loss of power keeps any part of what was written to a file
 //! after its last sync. It undoes any of the creations, renamings and deletions since a directory's last sync, in no order.
 //!
-//! Files are taken to be written only at their ends. Making a directory and truncating a file are durable at once.
+//! Files are taken to be written only at their ends. Making a directory is durable at once. A log segment that is cut short
+//! may be whole again after a loss of power, and other files stay short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
@@ -28,6 +29,8 @@ pub struct Mounted {
     durable: Names,
     /// Each file that has been synced or has a durable name, with its synced length. It stays open even if it is deleted.
     files: BTreeMap<Inode, (File, u64)>,
+    /// What each segment held before it was cut short, until it is synced again.
+    uncut: BTreeMap<Inode, Vec<u8>>,
 }
 
 /// All that a disk holds, synced or not.
@@ -42,6 +45,7 @@ pub struct Image {
 struct Contents {
     bytes: Vec<u8>,
     synced_bytes: usize,
+    uncut: Option<Vec<u8>>,
 }
 
 impl Default for Disk {
@@ -74,6 +78,13 @@ impl Disk {
     pub fn sync(&mut self, file: &File, metadata: &Metadata) {
         if let Self::Mounted(mounted) = self {
             mounted.sync(file, metadata).expect("what is synced can be read");
+        }
+    }
+
+    /// Notes that a file is about to be cut to `bytes`.
+    pub fn truncate(&mut self, file: &File, bytes: u64) {
+        if let Self::Mounted(mounted) = self {
+            mounted.truncate(file, bytes).expect("what was synced can be read");
         }
     }
 
@@ -121,6 +132,7 @@ impl Mounted {
                 self.close_deleted();
             }
             self.track(metadata.ino(), &link)?.1 = metadata.len();
+            self.uncut.remove(&metadata.ino());
             return Ok(());
         }
         let absolute = fs::read_link(link)?;
@@ -139,11 +151,27 @@ impl Mounted {
         Ok(())
     }
 
+    fn truncate(&mut self, file: &File, bytes: u64) -> std::io::Result<()> {
+        let inode = file.metadata()?.ino();
+        let is_segment =
+            |(path, named): (&PathBuf, &Inode)| *named == inode && path.extension() == Some("log".as_ref());
+        if let Some((file, synced_bytes)) = self.files.get(&inode).filter(|(_, synced_bytes)| bytes < *synced_bytes)
+            && self.durable.iter().any(is_segment)
+            && !self.uncut.contains_key(&inode)
+        {
+            let mut whole = vec![0; file.metadata()?.len().min(*synced_bytes) as usize];
+            file.read_exact_at(&mut whole, 0)?;
+            self.uncut.insert(inode, whole);
+        }
+        Ok(())
+    }
+
     /// Lets go of the files that no loss of power can bring back, or a long run would use up its descriptors.
     fn close_deleted(&mut self) {
         let named = BTreeSet::from_iter(self.durable.values());
         let is_gone = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
         self.files.retain(|inode, (file, _)| named.contains(inode) || !is_gone(file));
+        self.uncut.retain(|inode, _| self.files.contains_key(inode));
     }
 
     fn track(&mut self, inode: Inode, path: &Path) -> std::io::Result<&mut (File, u64)> {
@@ -169,11 +197,11 @@ impl Mounted {
         }
         for (path, inode) in image.current.iter().chain(&image.durable) {
             let contents = match self.files.get(inode) {
-                None => Contents { bytes: fs::read(path)?, synced_bytes: 0 },
+                None => Contents { bytes: fs::read(path)?, synced_bytes: 0, uncut: None },
                 Some((file, synced_bytes)) => {
                     let mut bytes = vec![0; file.metadata()?.len() as usize];
                     file.read_exact_at(&mut bytes, 0)?;
-                    Contents { bytes, synced_bytes: *synced_bytes as usize }
+                    Contents { bytes, synced_bytes: *synced_bytes as usize, uncut: self.uncut.get(inode).cloned() }
                 }
             };
             image.files.insert(*inode, contents);
@@ -219,7 +247,8 @@ impl Image {
         fs::create_dir(root)?;
         // Writing the megabytes of ballast at each start would cost more than all else.
         std::os::unix::fs::symlink("/dev/null", root.join("ballast"))?;
-        let mut mounted = Mounted { root: root.to_owned(), durable: Names::new(), files: BTreeMap::new() };
+        let mut mounted =
+            Mounted { root: root.to_owned(), durable: Names::new(), files: BTreeMap::new(), uncut: BTreeMap::new() };
         let mut written = BTreeMap::<Inode, (Inode, &Path)>::new();
         // A file that has been deleted, but not durably, is made under this name, opened, and deleted again.
         let deleted = root.join("deleted");
@@ -233,6 +262,7 @@ impl Image {
                     fs::write(path, &self.files[inode].bytes)?;
                     let new_inode = fs::metadata(path)?.ino();
                     mounted.track(new_inode, path)?.1 = self.files[inode].synced_bytes as u64;
+                    mounted.uncut.extend(self.files[inode].uncut.clone().map(|whole| (new_inode, whole)));
                     written.insert(*inode, (new_inode, path));
                     if *path == deleted {
                         fs::remove_file(path)?;
@@ -248,6 +278,10 @@ impl Image {
 impl Contents {
     /// Keeps some of what was not synced. The file's length may have reached the disk without all of its bytes.
     fn tear(&mut self) {
+        if let Some(whole) = self.uncut.take().filter(|whole| whole.starts_with(&self.bytes) && chance(0.8)) {
+            count("cuts undone", 1);
+            (self.synced_bytes, self.bytes) = (whole.len(), whole);
+        }
         if self.synced_bytes < self.bytes.len() {
             count("files with unsynced bytes at a loss of power", 1);
             let kept_bytes = draw(self.synced_bytes..=self.bytes.len());

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 use std::ffi::CStr;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -147,6 +147,13 @@ extern "C" fn fsync(descriptor: BorrowedFd) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: BorrowedFd) -> c_int {
     fsync(descriptor)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn ftruncate64(descriptor: BorrowedFd, bytes: i64) -> c_int {
+    context::truncate(descriptor, bytes as u64);
+    // SAFETY: this call takes only integers.
+    unsafe { libc::syscall(libc::SYS_ftruncate, descriptor.as_raw_fd(), bytes) as c_int }
 }
 
 /// # Safety

@@ -15,11 +15,12 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 8] = [
+const BUGS: [Bug; 9] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
     Bug::UnsyncedPublication,
+    Bug::TrustedCut,
     Bug::UncheckedVote,
     Bug::UnawaitedCommit,
     Bug::UnconfirmedLookup,

@@ -118,6 +118,11 @@ mod planted {
     }
 
     #[test]
+    fn void_ticks_that_come_back_after_a_loss_of_power_and_count_are_caught() {
+        is_caught("TrustedCut");
+    }
+
+    #[test]
     fn a_voter_that_confirms_a_deposed_coordinator_is_caught() {
         is_caught_with("UncheckedVote", &[("SIMULATION_LOOKUPS", "1")]);
     }

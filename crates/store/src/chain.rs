@@ -72,6 +72,11 @@ impl Snapshot {
         self.0.bytes
     }
 
+    /// The share of its size that `range` has, if key hashes are alike. It is all, unless the shard has been split since.
+    pub fn size_bytes_of(&self, range: HashRange) -> u64 {
+        (u128::from(self.0.bytes) * range.width() / self.description().range.width()) as u64
+    }
+
     pub fn section_count(&self) -> usize {
         self.0.contents.sections.len()
     }

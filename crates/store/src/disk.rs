@@ -192,10 +192,13 @@ pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
     injected_failure().and_then(|()| fs::rename(from, to)).map_err(during("rename", from))
 }
 
+/// Only for the room that it frees: a loss of power may undo it.
 pub(crate) fn truncate(path: &Path, bytes: u64) -> Result<()> {
-    let file = injected_failure().and_then(|()| File::options().write(true).open(path));
-    let file = file.and_then(|file| file.set_len(bytes).map(|()| file)).map_err(during("truncate", path))?;
-    sync(&file, path)
+    File::options().write(true).open(path).and_then(|file| set_length(&file, bytes)).map_err(during("truncate", path))
+}
+
+pub(crate) fn set_length(file: &File, bytes: u64) -> io::Result<()> {
+    injected_failure().and_then(|()| file.set_len(bytes))
 }
 
 /// Replaces a file whose contents don't matter.

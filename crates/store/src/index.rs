@@ -49,6 +49,8 @@ pub(crate) struct Listing {
     pub is_damaged: bool,
     /// Whether some of it has been released since it was last considered for compaction.
     pub has_garbage: bool,
+    /// Of a segment whose later ticks are void, and are yet to be cut off.
+    pub void_after: Option<Time>,
     /// Of a snapshot whose beginning could be read.
     pub contents: Option<Arc<Contents>>,
 }
@@ -66,6 +68,7 @@ impl Listing {
             readable: Spans::default(),
             is_damaged: false,
             has_garbage: false,
+            void_after: None,
             contents: None,
         }
     }
@@ -129,6 +132,8 @@ pub(crate) struct Index {
     pub lineage: Lineage,
     /// The segment that is being appended to.
     pub active: Option<u64>,
+    /// The time of the last append that was tried in this generation, whether or not it succeeded.
+    pub last_appended: Time,
     pub next_number: u64,
     pub reports: Vec<Damage>,
     /// Every tick that a segment was found with or has been given since, whether or not it is still claimed.
@@ -233,13 +238,18 @@ impl Index {
     pub fn segment_to_compact(&mut self, committed: Time) -> Option<&mut Listing> {
         self.files.values_mut().find(|listing| {
             let is_closed = listing.kind == Kind::Segment && Some(listing.file.number) != self.active;
+            // A cut is made at an offset, which a rewrite would change.
+            let is_closed = is_closed && listing.void_after.is_none();
             is_closed && listing.has_garbage && listing.is_sound() && listing.spans.through() <= committed
         })
     }
 
-    /// Notes that a segment was cut to `bytes`.
-    pub fn shorten(&mut self, number: u64, bytes: u64) {
-        self.files.entry(number).and_modify(|listing| listing.bytes = bytes);
+    /// Notes that a segment's void ticks were cut off, which left it `bytes` long, or that this failed.
+    pub fn note_cut(&mut self, number: u64, bytes: Option<u64>) {
+        let Some(listing) = self.files.get_mut(&number) else { return };
+        let end = listing.void_after.take().expect("only one thread cuts");
+        assert!(listing.spans.through() <= end, "no tick that is claimed is cut off");
+        listing.bytes = bytes.unwrap_or(listing.bytes);
     }
 
     /// The snapshots that have some of the same key hashes and times as `snapshot`, and other times too.
@@ -311,9 +321,9 @@ impl Index {
         self.files.insert(segment.file.number, segment);
     }
 
-    /// Adds a synced record to the active segment, which is now `bytes` long.
-    pub fn add_tick(&mut self, span: Span, bytes: u64) {
-        let Some(mut segment) = self.active.and_then(|number| self.files.remove(&number)) else { return };
+    /// Adds a synced record to the active segment, which has this `number`, and is now `bytes` long.
+    pub fn add_tick(&mut self, number: u64, span: Span, bytes: u64) {
+        let mut segment = self.files.remove(&number).expect("the active segment is listed");
         segment.bytes = bytes;
         segment.ticks += 1;
         segment.add(span);

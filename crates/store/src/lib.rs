@@ -6,7 +6,7 @@
 //! damage only makes the claim smaller. So does a read that fails, until it has been tried again. A shard is put together again from the holdings of any
 //! nodes, as [`cover()`] directs.
 //!
-//! All I/O blocks. A store may be shared by threads, and appending waits for none of the others.
+//! All I/O blocks. A store may be shared by threads. Appending waits for none of the others, and entering a generation does no I/O.
 
 mod chain;
 mod compaction;
@@ -27,6 +27,7 @@ mod space;
 mod span;
 mod store;
 mod survey;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -43,3 +44,8 @@ pub use snapshot::{Description, Page, SnapshotId, VIEW_SPINE_BIT};
 pub use space::Usage;
 pub use store::{Replaced, Store};
 pub use writer::{SnapshotWriter, WrittenSection};
+
+#[cfg(not(test))]
+use host::is_planted;
+#[cfg(test)]
+use tests::is_planted;

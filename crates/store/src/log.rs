@@ -104,6 +104,14 @@ impl Segment {
         self.bytes = end;
         Ok(self)
     }
+
+    /// Frees the room of a last record that is void, and began at `bytes`.
+    pub fn cut_back(self, bytes: u64) {
+        // Not by its name, which a compaction may have given to another file.
+        if let Err(error) = disk::set_length(&self.handle, bytes) {
+            tracing::warn!(%error, "a void tick stays in a log segment");
+        }
+    }
 }
 
 /// Adds a tick to a segment that is `bytes` long, without syncing it, and returns the new length.

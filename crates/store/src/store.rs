@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 
 use crate::chain::Snapshot;
 use crate::compaction::Compaction;
@@ -20,8 +20,8 @@ use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Error, Harm, Result, during};
 use crate::folder::Folder;
-use crate::index::{Index, Kind, Listing, Origin};
-use crate::log::{self, Segment, TickRecord};
+use crate::index::{Index, Kind, Listing};
+use crate::log::{self, Segment};
 use crate::quota::Quota;
 use crate::read::{Entries, Position, Scan};
 use crate::record::RecordFile;
@@ -32,40 +32,26 @@ use crate::span::Span;
 use crate::survey::{self, Survey};
 use crate::writer::SnapshotWriter;
 
-/// The log is freed a segment at a time, so a segment is a small share of all that the store holds.
-const SEGMENTS_A_STORE: u64 = 64;
-const MIN_SEGMENT_BYTES: u64 = 2 << 20;
-const MAX_SEGMENT_BYTES: u64 = 32 << 20;
-/// A tiny tick costs more to replay than its bytes suggest.
-const MIN_TICK_BYTES: u64 = 512;
-
 /// Cheap to clone.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>);
 
-struct Shared {
+pub(crate) struct Shared {
     directory: PathBuf,
-    /// Locked before the index, and throughout an append.
-    tail: Mutex<Tail>,
+    /// The segment that was last appended to. Locked before the index, and throughout an append or a cut.
+    pub tail: Mutex<Option<Segment>>,
     index: Mutex<Index>,
     /// Locked before the index, and throughout a promotion.
     promoting: Mutex<()>,
     /// See [`Store::logged_bytes`].
-    logged_bytes: AtomicU64,
+    pub logged_bytes: AtomicU64,
     takeover_bytes: AtomicU64,
-    /// The number of the file that the scrub is in, and how far. Locked before the tail, and throughout a compaction.
+    /// The number of the file that the scrub is in, and how far. Locked before the index, and throughout a compaction.
     scrubbed: Mutex<(u64, Position)>,
     quota: Quota,
 }
 
-#[derive(Default)]
-struct Tail {
-    segment: Option<Segment>,
-    /// Of the last append that was tried, whether or not it succeeded.
-    time: Time,
-}
-
-/// The files that a promotion has made needless. Dropping this deletes them, which can take seconds.
+/// Files that have become needless. Dropping this deletes them, which can take seconds.
 pub struct Replaced(Vec<Listing>);
 
 impl Replaced {
@@ -193,104 +179,9 @@ impl Store {
         scans.into_iter().try_for_each(|mut scan| self.scrub_file(&mut scan, u64::MAX).map(drop))
     }
 
-    /// Enters `generation`, which began at the committed time `start`. Each earlier generation's ticks
-    /// later than its `ended_at` are void, and are cut off. Entering the same one again changes nothing.
-    ///
-    /// It is refused, with no file changed, if one is of another cluster or of a clone of this one.
-    pub fn enter(
-        &self,
-        generation: Generation,
-        start: Time,
-        lineage: &Lineage,
-        ended_at: impl Fn(Generation) -> Time,
-    ) -> Result<()> {
-        let mut tail = self.0.tail.lock();
-        let mut index = self.0.index.lock();
-        if index.is_in(generation) {
-            return Ok(());
-        }
-        let (latest, committed) = index.witnessed();
-        if generation < latest || (generation > latest && start.min(ended_at(latest)) < committed) {
-            return Err(Error::Ahead { generation, start });
-        }
-        let end_of = |other| if other < generation { ended_at(other) } else { Time::MAX };
-        let mut listings = index.files.values().chain(index.pending.values());
-        if let Some(foreign) = listings.find(|listing| listing.is_foreign(lineage, end_of)) {
-            return Err(Error::Foreign(foreign.file.path()));
-        }
-        index.lineage = lineage.clone();
-        let mut voided = Vec::new();
-        for listing in index.files.values_mut() {
-            if listing.kind == Kind::Segment && listing.origin.generation < generation {
-                let end = ended_at(listing.origin.generation);
-                voided.extend((listing.spans.through() > end).then(|| (listing.file.clone(), end)));
-                listing.release(&Span::new(HashRange::ALL, end, Time::MAX));
-            }
-        }
-        let logged = index.of_kind(Kind::Segment).map(|segment| segment.readable.through());
-        *tail = Tail { segment: None, time: logged.fold(start, Time::max) };
-        (index.entered, index.active) = (Some(Origin { generation, committed: start }), None);
-        drop(index);
-        for (file, end) in voided {
-            // What stays on the disk is voided again by the first generation after any restart.
-            match log::void_after(&file, end) {
-                Ok(bytes) => self.0.index.lock().shorten(file.number, bytes),
-                Err(error) => tracing::warn!(%error, "void ticks stay in a log segment"),
-            }
-        }
-        Ok(())
-    }
-
     /// Until it has entered a generation, its files may be of another cluster.
     pub fn has_entered(&self) -> bool {
         self.0.index.lock().entered.is_some()
-    }
-
-    /// Writes and syncs a tick. If that fails the tick is a hole in the holdings, and can't be appended
-    /// again. Later ticks can.
-    pub fn append(&self, record: &TickRecord) -> Result<()> {
-        let &TickRecord { generation, previous, time, ref held, .. } = record;
-        let refuse = |reason| Err(Error::Refused { generation, time, reason });
-        let mut tail = self.0.tail.lock();
-        let Some(origin) = self.0.index.lock().entered.filter(|entered| entered.generation == generation) else {
-            return refuse("the store is in another generation");
-        };
-        if previous < tail.time || time <= previous {
-            return refuse("it does not follow the last one");
-        }
-        tail.time = time;
-        self.0.index.lock().note_logging(generation, Span::new(held.clone(), previous, time));
-        let stamp = self.0.index.lock().lineage.at(time);
-        let appended = self
-            .segment_with_room(tail.segment.take(), origin, stamp)
-            .and_then(|open| open.append(origin, stamp, record));
-        let appended = appended.inspect_err(|error| self.note_failure(error));
-        let chunk_bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
-        self.0.logged_bytes.fetch_add(MIN_TICK_BYTES.max(chunk_bytes), Relaxed);
-        let mut index = self.0.index.lock();
-        let segment = appended.inspect_err(|_| index.active = None)?;
-        index.add_tick(Span::new(held.clone(), previous, time), segment.bytes);
-        tail.segment = Some(segment);
-        Ok(())
-    }
-
-    fn segment_with_room(&self, current: Option<Segment>, origin: Origin, stamp: Option<Stamp>) -> Result<Segment> {
-        let mut index = self.0.index.lock();
-        let max_bytes = (index.bytes(Kind::Segment) + index.bytes(Kind::Snapshot)) / SEGMENTS_A_STORE;
-        let max_bytes = host::scaled(max_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
-        let has_room = |listing: &Listing| listing.bytes.max(listing.ticks * MIN_TICK_BYTES) < max_bytes;
-        if let Some(segment) = current
-            && index.files.get(&segment.file.number).is_some_and(|listing| !listing.is_damaged && has_room(listing))
-        {
-            return Ok(segment);
-        }
-        let number = index.take_number();
-        drop(index);
-        let segment = Segment::create(RecordFile::name(&self.0.directory, number, log::EXTENSION))?;
-        let mut index = self.0.index.lock();
-        index.active = Some(number);
-        index.add_segment(Listing { stamp, ..Listing::empty(segment.file.clone(), Kind::Segment, origin) });
-        Ok(segment)
     }
 
     /// What the store has, for an asker in `generation`. The newest ticks may be yet to commit, so
@@ -400,10 +291,12 @@ impl Store {
         Snapshot::of(self, index.pending.values().rfind(is_it)?)
     }
 
-    /// Gives up the pending snapshots of `key_hashes`.
-    pub fn discard_pending(&self, key_hashes: &HashRanges) {
+    /// Gives up the pending snapshots of `key_hashes`. It never blocks, since it leaves deleting them to the caller.
+    pub fn discard_pending(&self, key_hashes: &HashRanges) -> Replaced {
         let everything = Span::new(key_hashes.clone(), Time::MIN, Time::MAX);
-        self.change(|index| index.pending.values_mut().for_each(|listing| listing.release(&everything)));
+        let mut index = self.0.index.lock();
+        index.pending.values_mut().for_each(|listing| listing.release(&everything));
+        Replaced(index.collect())
     }
 
     /// Gives up all that is held of `key_hashes`, unless the store has left `generation`, which made them
@@ -445,8 +338,6 @@ impl Store {
     }
 
     fn take_segment_to_compact(&self, generation: Generation, saved: Time) -> Option<Listing> {
-        // Void ticks are cut off under this lock. None of this segment's can become void later.
-        let _tail = self.0.tail.lock();
         let mut index = Some(self.0.index.lock()).filter(|index| index.is_in(generation))?;
         let segment = index.segment_to_compact(saved)?;
         segment.has_garbage = false;

@@ -96,6 +96,12 @@ pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_
     }
 }
 
+/// Work that has outlasted a generation leaves the cores to the takeover that begins the next.
+async fn give_way_to_entry(core: &Replication) {
+    let deadline = core.keeping.lock().entered + MAX_TAKEOVER_WAIT;
+    _ = tokio::time::timeout_at(deadline.into(), core.until(super::keeper::has_committed)).await;
+}
+
 /// Writes whichever snapshots of the target this node's shards lack. One that fails is left out.
 pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology, checkpoints: Checkpoints) {
     let save_all = async |worker: usize| {
@@ -108,16 +114,21 @@ pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology,
             keeping.churn.note_live(keeping.saved_live_bytes.values().sum());
         }
         for shard in owned(local_topology, worker) {
-            let range = shard.range;
-            if core.store.pending(range, checkpoints.target).is_none()
-                && let Err(error) = save(core, shard, checkpoints, bases.contains(&range)).await
-            {
-                tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
-                core.keeping.lock().refusal.note(Instant::now(), range, &error);
-            }
+            let save = save_if_lacking(core.clone(), shard.clone(), checkpoints, bases.contains(&shard.range));
+            core.lasting.run(local_topology.topology.generation, shard.range, save).await;
         }
     };
     join_all((0..core.workers.count()).map(save_all)).await;
+}
+
+async fn save_if_lacking(core: Arc<Replication>, shard: Shard, checkpoints: Checkpoints, as_base: bool) {
+    let range = shard.range;
+    if core.store.pending(range, checkpoints.target).is_none()
+        && let Err(error) = save(&core, &shard, checkpoints, as_base).await
+    {
+        tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
+        core.keeping.lock().refusal.note(Instant::now(), range, &error);
+    }
 }
 
 fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> Vec<&Shard> {
@@ -208,8 +219,9 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         Ok(Saving { id, is_base, net_size, replicas, writer, pager: Pager::new(batches) })
     };
     let mut saving = blocking(begin).await?;
-    // In steps, so that it stops with the generation.
+    // In steps, so that it can be stopped.
     while !saving.pager.is_done() {
+        give_way_to_entry(core).await;
         core.give_way_to_ticks().await;
         let core = core.clone();
         saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;

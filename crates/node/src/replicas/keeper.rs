@@ -78,14 +78,16 @@ impl Default for Keeping {
 }
 
 impl Keeping {
-    /// Shards may have changed owners, so a checkpoint that is under way is gone through again.
+    /// Shards may have changed owners, so a checkpoint that is under way is gone through again. What is done or begun is kept.
     pub fn enter(&mut self, generation: Generation, checkpoints: Checkpoints) {
         self.generation = generation;
         self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
         self.written = checkpoints.saved;
         self.entered = Instant::now();
         self.level_with_owner = HashRanges::empty();
-        self.unsent = UnsentSections::default();
+        if !checkpoints.is_under_way() {
+            self.unsent = UnsentSections::default();
+        }
     }
 
     /// Notes what was done in `generation`, unless that is over. Its tasks may run for a moment longer, and if one then voted, the
@@ -174,8 +176,15 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
             core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
         };
         let mirrored = in_order_of_writing(&local_topology, mirrored(&local_topology));
-        let copy = |shard| copy_for_checkpoint(core, &local_topology, shard, checkpoints);
-        let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
+        let copy = |shard: Shard| {
+            let range = shard.range;
+            core.lasting.run(
+                generation,
+                range,
+                copy_for_checkpoint(core.clone(), local_topology.clone(), shard, checkpoints),
+            )
+        };
+        let copies = stream::iter(Vec::from_iter(mirrored.into_iter().map(copy)));
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
         core.keeping.lock().note_progress(generation, |it| it.vote.done = Some(checkpoints.target));
@@ -194,11 +203,12 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
 }
 
 async fn copy_for_checkpoint(
-    core: &Replication,
-    local_topology: &LocalTopology,
-    shard: &Shard,
+    core: Arc<Replication>,
+    local_topology: LocalTopology,
+    shard: Shard,
     checkpoints: Checkpoints,
 ) {
+    let (core, local_topology, shard) = (&*core, &local_topology, &shard);
     let Checkpoints { saved, target, .. } = checkpoints;
     fetch(core, local_topology, shard, Wanted::Pending(target)).await;
     let is_lacking = || {
@@ -206,6 +216,7 @@ async fn copy_for_checkpoint(
         wholeness(core, local_topology, committed, saved).is_ok_and(|is_whole| !is_whole(shard))
     };
     if core.store.pending(shard.range, target).is_none()
+        && core.keeping.lock().generation == local_topology.topology.generation
         && is_lacking()
         && let Err(error) = unstored::fetch(core, &local_topology.topology, shard, target).await
     {

@@ -209,14 +209,11 @@ fn is_written_or_given_up(
     range: HashRange,
     target: Time,
 ) -> Result<bool, String> {
-    let is_current = core
-        .progress
-        .borrow()
-        .local_topology
-        .as_ref()
-        .is_some_and(|local_topology| local_topology.topology.generation == generation);
-    if !is_current {
-        return Err(format!("its owner is not in generation {generation}"));
+    // The request may outlast its generation, and between two there is no topology.
+    let current = core.progress.borrow().local_topology.clone().filter(|it| it.topology.generation >= generation);
+    let Some(LocalTopology { topology, me, .. }) = current else { return Ok(false) };
+    if topology.shard_at(range.first).owner.node != me {
+        return Err("it has another owner".into());
     }
     Ok(core.store.pending(range, target).is_some() || core.keeping.lock().written >= target)
 }

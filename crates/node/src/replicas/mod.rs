@@ -6,6 +6,7 @@
 //! | Module | Does |
 //! | --- | --- |
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
+//! | `lasting` | a snapshot that is being written or copied outlasts its generation |
 //! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
 //! | `undo` | the disk keeps room for the rollbacks of staged writes |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
@@ -27,6 +28,7 @@ mod churn;
 mod difference;
 mod fill;
 mod keeper;
+mod lasting;
 mod load;
 mod mirror;
 mod missed;
@@ -44,7 +46,7 @@ mod upload;
 
 use std::sync::Arc;
 
-use control::{Shard, Topology};
+use control::Shard;
 use repr::{HashRange, Time};
 use store::{Holding, cover};
 
@@ -84,18 +86,38 @@ fn serve(core: &Arc<Replication>) {
     upload::serve(core);
 }
 
-/// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.
-pub async fn enter(core: &Replication, local_topology: &LocalTopology) -> store::Result<()> {
-    let (store, topology): (_, Arc<Topology>) = (core.store.clone(), local_topology.topology.clone());
-    blocking(move || {
-        store.enter(topology.generation, topology.start, &topology.lineage, |generation| topology.ended_at(generation))
-    })
-    .await?;
-    let saved = local_topology.topology.checkpoints.saved;
-    // A switch follows a checkpoint at once, and must not wait while gigabytes are deleted.
-    let replaced = replace(core, saved).await;
-    tokio::spawn(blocking(move || drop(replaced)));
-    report_replicas(core, local_topology, local_topology.topology.start, saved).map(drop)
+/// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes. It touches no disk.
+pub fn enter(core: &Replication, local_topology: &LocalTopology) -> store::Result<()> {
+    let topology = &local_topology.topology;
+    core.store.enter(topology.generation, topology.start, &topology.lineage, |earlier| topology.ended_at(earlier))?;
+    report_replicas(core, local_topology, topology.start, topology.checkpoints.saved).map(drop)
+}
+
+/// Does the work on the disk that follows [`enter`], and that nothing needs to wait for.
+pub async fn tidy(core: Arc<Replication>, local_topology: LocalTopology) {
+    let (store, topology) = (core.store.clone(), &local_topology.topology);
+    let cut = host::spawn_blocking(move || store.cut_void_ticks());
+    // The generation may have to commit before anything else does this, and may not without these snapshots.
+    promote_for_takeover(&core, topology.checkpoints.saved).await;
+    let (committed, saved) = {
+        let progress = core.progress.borrow();
+        (progress.committed.max(topology.start), progress.checkpoints.saved.max(topology.checkpoints.saved))
+    };
+    _ = report_replicas(&core, &local_topology, committed, saved);
+    if let Some(cause) = cut.await.err().and_then(|error| error.try_into_panic().ok()) {
+        std::panic::resume_unwind(cause);
+    }
+}
+
+/// As [`promote`], but it does not wait while gigabytes are deleted.
+async fn promote_for_takeover(core: &Replication, saved: Time) {
+    replace(core, saved).await.into_iter().for_each(delete_later);
+}
+
+fn delete_later(files: store::Replaced) {
+    if !files.is_empty() {
+        host::spawn_blocking(move || drop(files));
+    }
 }
 
 /// Lets the snapshots of checkpoints up to `saved` replace the log. Until that succeeds, the log is still there.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use control::{CheckpointVote, Checkpoints, Control, Space};
+use control::{CheckpointVote, Control, Space};
 use dataflow::SpineId;
 use exchange::Network;
 use parking_lot::Mutex;
+use repr::HashRanges;
 use store::{Folder, Store, TickRecord, Usage};
 use tokio::sync::watch;
 use trace::Batch;
@@ -16,6 +17,7 @@ use trace::Batch;
 use super::checkpoint::Held;
 use super::churn::Backlog;
 use super::keeper::Keeping;
+use super::lasting::LastingTasks;
 use super::tails::Tails;
 use super::throttle::Throttle;
 use super::undo::UndoSizes;
@@ -47,6 +49,7 @@ pub struct Replication {
     pub(super) memory: Arc<Memory>,
     pub(super) store: Store,
     pub(super) keeping: Mutex<Keeping>,
+    pub(super) lasting: LastingTasks,
     /// As of the last commit.
     pub(super) held: Mutex<Held>,
     pub(super) tails: Tails,
@@ -76,6 +79,7 @@ impl Replication {
             control: core.control.clone(),
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
+            lasting: LastingTasks::default(),
             held: Mutex::default(),
             tails: Tails::default(),
             throttle: Throttle::new(Instant::now(), workers.count()),
@@ -105,8 +109,17 @@ impl Replication {
     }
 
     /// Starts a generation's part in checkpoints.
-    pub fn enter(&self, generation: repr::Generation, checkpoints: Checkpoints) {
-        self.keeping.lock().enter(generation, checkpoints);
+    pub fn enter(&self, local_topology: &LocalTopology) {
+        let LocalTopology { topology, me, .. } = local_topology;
+        let owned = Vec::from_iter(topology.shards.iter().filter(|it| it.owner.node == *me).map(|shard| shard.range));
+        let saved_bytes = |gained: &HashRanges| {
+            let base_bytes = |&range| self.store.chain(range).first().map(|base| base.size_bytes_of(range));
+            owned.iter().filter(|range| gained.covers(**range)).filter_map(base_bytes).sum()
+        };
+        self.lasting.enter(local_topology);
+        let keeping = &mut *self.keeping.lock();
+        keeping.enter(topology.generation, topology.checkpoints);
+        keeping.churn.enter(owned.iter().copied().collect(), topology.start, saved_bytes);
     }
 
     pub fn checkpoint_vote(&self) -> CheckpointVote {
@@ -146,7 +159,8 @@ impl Replication {
 
     /// The size at which a tick is too full for writes that may retract. Three are sealed before the first can hold any back.
     pub fn max_retracting_tick_bytes(&self, copies: u32) -> u64 {
-        self.keeping.lock().churn.max_dead_bytes(copies) / 3
+        let snapshot_bytes = self.disk_usage().snapshot_bytes;
+        self.keeping.lock().churn.typical_max_dead_bytes(copies, snapshot_bytes) / 3
     }
 
     /// A disk that is nearly full has rules of its own, which go by the room that is left.

@@ -26,7 +26,7 @@ use super::Replication;
 use super::checkpoint::{is_of_another_build, views_of};
 use super::load::{Tables, read_log};
 use super::mirror::{self, Wanted};
-use super::{SHARDS_AT_ONCE_A_WORKER, end_of, promote};
+use super::{SHARDS_AT_ONCE_A_WORKER, delete_later, end_of, promote, promote_for_takeover};
 use crate::core::{LocalTopology, blocking};
 use crate::memory::{Mark, Memory, Reservation};
 
@@ -58,9 +58,12 @@ async fn restore_worker(
         .ask(worker, |worker_state| (worker_state.worker.missing(), worker_state.worker.restorable()))
         .await;
     let shards = Vec::from_iter(topology.shards.iter().filter(|shard| wanted.covers(shard.range)).cloned());
-    // Another owner may have written these, and laid the views out differently.
-    let store = core.store.clone();
-    blocking(move || store.discard_pending(&wanted)).await;
+    if !wanted.is_empty() {
+        promote_for_takeover(core, topology.checkpoints.saved).await;
+        // Another owner may have written the rest, and laid the views out differently.
+        core.lasting.stop(&wanted);
+        delete_later(core.store.discard_pending(&wanted));
+    }
 
     // The node's other workers may be taking over as much.
     let all_shards = (shards.len() * core.workers.count()) as u64;

@@ -20,7 +20,7 @@ const MIN_UNSAVED_BYTES: u64 = 4 << 20;
 /// this much is enough, though not so often that checkpoints would be all that it does.
 const MIN_SMALL_UNSAVED_BYTES: u64 = 32 << 10;
 const SMALL_UNSAVED_AGE: Duration = Duration::from_secs(2);
-/// A worker lets go of the history at twice this share of its live size.
+/// A worker lets go of the history at twice this share of its live size, if it all cancels.
 const LIVE_BYTES_AN_UNSAVED_BYTE: u64 = 4;
 /// Retractions can't cancel what was saved until they are saved too. So they wait no longer than this.
 const MAX_UNSAVED_AGE: Duration = Duration::from_secs(30);

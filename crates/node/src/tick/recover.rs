@@ -2,7 +2,7 @@
 //!
 //! The workers discard what is uncommitted and say which of their key hashes are missing. Those are restored from this
 //! node's snapshots, or else loaded from any disks, and what follows from them is recomputed in the background. A later
-//! generation may cut in at any point.
+//! generation may cut in at any point. A node that gains no shards does all this without its disk, and on the links that it has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,8 +23,6 @@ use crate::start::Parts;
 /// Once the tables are loaded, ticks wait this long for the views. A rebuild that ends in time has the workers to itself
 /// and nothing to catch up on. A longer one goes on beside the ticks.
 const MAX_REBUILD_WAIT: Duration = Duration::from_millis(500);
-/// Every member waits for every disk, so the log names one that takes this long.
-const SLOW_ENTRY: Duration = Duration::from_millis(200);
 
 /// Tells when a node is ready for a generation's first tick.
 #[derive(Default)]
@@ -101,11 +99,17 @@ pub fn begin(
         move |trouble| _ = reports.send((generation, Report::Trouble(trouble)))
     };
     let channel = mesh.channel();
-    tasks.spawn(recover(parts.clone(), local_topology.clone(), plan.clone(), trouble.clone()));
+    match replicas::enter(&parts.replication, local_topology) {
+        Ok(()) => {
+            tasks.spawn(recover(parts.clone(), local_topology.clone(), plan.clone(), trouble.clone()));
+            tasks.spawn(replicas::tidy(parts.replication.clone(), local_topology.clone()));
+        }
+        Err(error) => trouble(Trouble::Unfit { reason: error.to_string() }),
+    }
     tasks.spawn(replicas::send_tails(parts.replication.clone(), local_topology.clone()));
     tasks.spawn(async move {
         let (peer, error) = mesh.broken().await;
-        // A peer that has entered the next generation first closes its links too.
+        // A peer that has entered the next generation first ends its links too.
         tracing::debug!(%error, "a link of this generation is broken");
         trouble(Trouble::Link { peer });
         // Closing the other links would make healthy peers look broken to each other.
@@ -125,13 +129,6 @@ fn routes(LocalTopology { topology, me, .. }: &LocalTopology) -> Result<(Routes,
 }
 
 async fn recover(parts: Arc<Parts>, local_topology: LocalTopology, plan: Arc<Plan>, trouble: impl Fn(Trouble) + Sync) {
-    let began = Instant::now();
-    if let Err(error) = replicas::enter(&parts.replication, &local_topology).await {
-        return trouble(Trouble::Unfit { reason: error.to_string() });
-    }
-    if began.elapsed() >= SLOW_ENTRY {
-        tracing::info!(took = ?began.elapsed(), "the disk was slow to enter the generation");
-    }
     let missing = replicas::restore(&parts.replication, &local_topology, &plan).await;
     // History since the checkpoint is of use only if all the worker's views may have come from it.
     let held =

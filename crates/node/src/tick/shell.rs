@@ -246,7 +246,7 @@ impl Shell {
         let (members, moving) = (topology.members.len(), topology.shards_moving());
         tracing::info!(generation = %topology.generation, start = %topology.start, members, moving, "entering");
         self.parts.history.lock().enter(topology);
-        self.parts.replication.enter(topology.generation, topology.checkpoints);
+        self.parts.replication.enter(local_topology);
         let mut tasks = JoinSet::new();
         let channel = recover::begin(&self.parts, local_topology, plan, missed_ticks, &self.reports, &mut tasks)?;
         let saver = Saver::start(&self.parts.replication, local_topology, channel, &self.reports, &mut tasks);

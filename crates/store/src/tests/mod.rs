@@ -3,7 +3,7 @@
 mod cases;
 mod model;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -17,11 +17,23 @@ thread_local! {
     static CALLS: Cell<(u32, Option<u32>)> = const { Cell::new((0, None)) };
     /// How many more of this thread's reads are to succeed, if any are to fail.
     static READS_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
+    /// What another thread does in the middle of this one's call of that number.
+    static INTERRUPTION: RefCell<Option<(u32, Interruption)>> = const { RefCell::new(None) };
+    static BUG: Cell<Option<host::Bug>> = const { Cell::new(None) };
+}
+
+type Interruption = Box<dyn FnOnce()>;
+
+pub(crate) fn is_planted(bug: host::Bug) -> bool {
+    BUG.get() == Some(bug)
 }
 
 pub(crate) fn injected_failure() -> io::Result<()> {
     let (made, failing) = CALLS.get();
     CALLS.set((made + 1, failing));
+    if let Some((_, interruption)) = INTERRUPTION.with_borrow_mut(|it| it.take_if(|(call, _)| *call == made)) {
+        interruption();
+    }
     if failing == Some(made) { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
 }
 
@@ -44,6 +56,13 @@ fn with_failure<T>(failing: Option<u32>, work: impl FnOnce() -> T) -> (T, u32) {
     CALLS.set((0, failing));
     let result = work();
     (result, CALLS.replace((0, None)).0)
+}
+
+/// Runs `interruption` in the middle of the call numbered `call`, or after `work` if that makes fewer. Says which it was.
+fn interrupted<T>(call: u32, interruption: impl FnOnce() + 'static, work: impl FnOnce() -> T) -> (T, bool) {
+    INTERRUPTION.set(Some((call, Box::new(interruption))));
+    let result = work();
+    (result, INTERRUPTION.take().map(|(_, late)| late()).is_none())
 }
 
 /// A base if `after` is the beginning of time. Its id is its checkpoint.

@@ -6,14 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
 use repr::{Generation, HashRange, HashRanges, Time};
 
-use super::{description, edit, files, page, with_failure};
+use super::{BUG, description, edit, files, interrupted, page, with_failure};
 use crate::{Entry, Error, Part, Store, TickRecord, cover};
 
 /// The key hashes are cut into this many. A chunk's first byte says which of them it is in.
@@ -32,13 +35,15 @@ fn unit(unit: u8) -> HashRange {
 enum Step {
     Tick { parts: Vec<(Range<u8>, usize)>, failing: Option<u32> },
     Commit { leaving: usize },
-    Generation { missed_ticks: u8, held: Range<u8>, failing: Option<u32> },
+    Generation { missed_ticks: u8, held: Range<u8> },
+    Overtaken { parts: Vec<(Range<u8>, usize)>, at_call: u32, failing: Option<u32>, then_crashes: bool },
+    Cut { failing: Option<u32> },
     Snapshot { units: Range<u8>, lag: usize, failing: Option<u32> },
     Increment { units: Range<u8>, failing: Option<u32> },
     Missed { units: Range<u8>, failing: Option<u32> },
     Forget(Range<u8>),
     Compact { failing: Option<u32> },
-    Crash { torn_bytes: usize },
+    Crash { torn_bytes: usize, undoes_cuts: bool },
     Backup,
     Restore { over_newer_files: bool },
     Flip { file: Index, at: Index, bit: u8 },
@@ -50,7 +55,8 @@ enum Step {
 fn step(harmful: bool) -> impl Strategy<Value = Step> {
     let units = || prop_oneof![Just(0..UNITS), (0..UNITS, 0..UNITS).prop_map(|(a, b)| a.min(b)..a.max(b) + 1)];
     let failing = |calls: u32| prop::option::weighted(0.15, 0..calls);
-    let bytes = prop_oneof![30 => 0..40usize, 5 => 5000..20_000usize, 1 => Just(400_000)];
+    let bytes = || prop_oneof![30 => 0..40usize, 5 => 5000..20_000usize, 1 => Just(400_000)];
+    let parts = || prop::collection::vec((units(), bytes()), 0..3);
     let harm = prop_oneof![
         any::<bool>().prop_map(|over_newer_files| Step::Restore { over_newer_files }),
         (any::<Index>(), any::<Index>(), 0..8u8).prop_map(|(file, at, bit)| Step::Flip { file, at, bit }),
@@ -58,17 +64,20 @@ fn step(harmful: bool) -> impl Strategy<Value = Step> {
         any::<Index>().prop_map(Step::Delete),
     ];
     prop_oneof![
-        14 => (prop::collection::vec((units(), bytes), 0..3), failing(4))
+        14 => (parts(), failing(4))
             .prop_map(|(parts, failing)| Step::Tick { parts, failing }),
         6 => (0..3usize).prop_map(|leaving| Step::Commit { leaving }),
-        2 => (prop_oneof![3 => Just(0), 1 => 0..3u8], units(), failing(2))
-            .prop_map(|(missed_ticks, held, failing)| Step::Generation { missed_ticks, held, failing }),
+        2 => (prop_oneof![3 => Just(0), 1 => 0..3u8], units())
+            .prop_map(|(missed_ticks, held)| Step::Generation { missed_ticks, held }),
+        2 => (parts(), 0..5u32, prop::option::of(0..6u32), any::<bool>())
+            .prop_map(|(parts, at_call, failing, then_crashes)| Step::Overtaken { parts, at_call, failing, then_crashes }),
+        1 => failing(2).prop_map(|failing| Step::Cut { failing }),
         3 => (units(), 0..3usize, failing(9)).prop_map(|(units, lag, failing)| Step::Snapshot { units, lag, failing }),
         3 => (units(), failing(9)).prop_map(|(units, failing)| Step::Increment { units, failing }),
         4 => (units(), failing(8)).prop_map(|(units, failing)| Step::Missed { units, failing }),
         1 => units().prop_map(Step::Forget),
         4 => failing(6).prop_map(|failing| Step::Compact { failing }),
-        2 => (0..60usize).prop_map(|torn_bytes| Step::Crash { torn_bytes }),
+        2 => (0..60usize, any::<bool>()).prop_map(|(torn_bytes, undoes_cuts)| Step::Crash { torn_bytes, undoes_cuts }),
         1 => Just(Step::Backup),
         1 => (1..30_000u64).prop_map(|budget_bytes| Step::Scrub { budget_bytes }),
         3 => if harmful { harm.boxed() } else { Just(Step::Commit { leaving: 0 }).boxed() },
@@ -88,6 +97,8 @@ struct World {
     saved: BTreeSet<(u8, Time)>,
     /// The bytes appended to the newest segment by a last tick that has not committed.
     tail_bytes: usize,
+    /// The segments as they were when their generations ended, with their inodes. No cut is synced.
+    uncut: BTreeMap<PathBuf, (u64, Vec<u8>)>,
     backup: Vec<(PathBuf, Vec<u8>)>,
     /// Whether there may be damage that the store has not seen.
     harmed: bool,
@@ -109,6 +120,7 @@ impl World {
             committed: Time::MIN,
             saved: BTreeSet::new(),
             tail_bytes: 0,
+            uncut: BTreeMap::new(),
             backup: Vec::new(),
             harmed: false,
             chunks_made: 0,
@@ -133,15 +145,42 @@ impl World {
         self.ticks.retain(|&time, _| time <= self.committed);
         self.saved.retain(|&(_, time)| time <= self.committed);
         self.tail_bytes = 0;
+        for path in files(self.directory.path()).into_iter().filter(|path| path.extension().unwrap() == "log") {
+            let read = || (fs::metadata(&path).unwrap().ino(), fs::read(&path).unwrap());
+            self.uncut.entry(path.clone()).or_insert_with(read);
+        }
+    }
+
+    /// What enters the latest generation.
+    fn entry(&self) -> impl FnOnce() + use<> {
+        let (store, generation, start, ends) =
+            (self.store.clone(), self.generation(), self.committed, self.ends.clone());
+        move || {
+            assert!(matches!(store.holdings(generation), Err(Error::Behind(_))));
+            store.enter(generation, start, &Default::default(), |earlier| ends[earlier.0 as usize]).unwrap();
+        }
     }
 
     fn enter(&self) {
-        assert!(matches!(self.store.holdings(self.generation()), Err(Error::Behind(_))));
-        self.store
-            .enter(self.generation(), self.committed, &Default::default(), |generation| {
-                self.ends[generation.0 as usize]
-            })
-            .unwrap();
+        assert_eq!(with_failure(None, self.entry()).1, 0, "entering touched the disk");
+    }
+
+    /// As a loss of power may. A segment that has been rewritten or harmed since stays as it is.
+    fn undo_cuts(&mut self) {
+        for (path, (inode, bytes)) in std::mem::take(&mut self.uncut) {
+            if fs::metadata(&path).is_ok_and(|it| it.ino() == inode) && bytes.starts_with(&fs::read(&path).unwrap()) {
+                fs::write(path, bytes).unwrap();
+            }
+        }
+    }
+
+    /// The next generation is entered in the middle of an append, on the thread that holds its locks.
+    fn overtaken_tick(&mut self, parts: &[(Range<u8>, usize)], at_call: u32, failing: Option<u32>) {
+        let record = self.make_tick(parts);
+        self.end_generation();
+        let append = || with_failure(failing, || self.store.append(&record)).0;
+        let (result, was_overtaken) = interrupted(at_call, self.entry(), append);
+        assert!(result.is_err() || !was_overtaken, "a void tick was reported as saved");
     }
 
     fn restart(&mut self) {
@@ -166,11 +205,14 @@ impl World {
 
     fn tick(&mut self, parts: &[(Range<u8>, usize)], failing: Option<u32>) {
         let record = self.make_tick(parts);
+        let has_cuts_to_make = self.store.index().files.values().any(|listing| listing.void_after.is_some());
+        let failing = failing.filter(|_| !has_cuts_to_make);
         let log_bytes = |world: &Self| world.store.usage().unwrap().log_bytes as usize;
         let before = log_bytes(self);
         let (result, calls) = with_failure(failing, || self.store.append(&record));
         assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
-        self.tail_bytes = log_bytes(self) - before;
+        self.tail_bytes = if has_cuts_to_make { 1 } else { log_bytes(self) - before };
+        assert!(self.store.index().files.values().all(|listing| listing.void_after.is_none()));
         match result {
             Ok(()) => self.saved.extend(self.held.clone().map(|unit| (unit, record.time))),
             Err(_) => assert!(self.store.append(&record).is_err()),
@@ -238,6 +280,7 @@ impl World {
         files.retain(|path| fs::metadata(path).unwrap().len() > 0);
         if !files.is_empty() {
             change(file.get(&files));
+            self.uncut.clear();
             self.saved.clear();
             self.harmed = true;
             // Half of the time a running store meets the damage.
@@ -256,15 +299,22 @@ impl World {
             Step::Commit { leaving } => {
                 self.committed = self.committed.max(self.ticks.keys().nth_back(leaving).copied().unwrap_or_default());
             }
-            Step::Generation { missed_ticks, held, failing } => {
+            Step::Generation { missed_ticks, held } => {
                 self.end_generation();
                 for _ in 0..missed_ticks {
                     self.committed = self.make_tick(&[(0..UNITS, 1)]).time;
                     self.end_generation();
                 }
                 self.held = held;
-                with_failure(failing, || self.enter());
+                self.enter();
             }
+            Step::Overtaken { parts, at_call, failing, then_crashes } => {
+                self.overtaken_tick(&parts, at_call, failing);
+                if then_crashes {
+                    self.restart();
+                }
+            }
+            Step::Cut { failing } => _ = with_failure(failing, || self.store.cut_void_ticks()),
             Step::Snapshot { units, lag, failing } => self.snapshot(units, lag, failing),
             Step::Increment { units, failing } => self.increment(units, failing),
             Step::Missed { units, failing } => self.fetch_missed(units, failing),
@@ -277,12 +327,15 @@ impl World {
                     with_failure(failing, || self.store.compact_log(self.generation(), self.committed));
                 assert!(self.harmed || result.is_err() == failing.is_some_and(|failing| failing < calls));
             }
-            Step::Crash { torn_bytes } => {
+            Step::Crash { torn_bytes, undoes_cuts } => {
                 let index = self.store.index();
                 let newest = index.active.map(|number| index.files[&number].file.path());
                 drop(index);
                 if let Some(path) = newest.filter(|_| self.last_time() > self.committed) {
                     edit(&path, |bytes| bytes.truncate(bytes.len() - torn_bytes.min(self.tail_bytes)));
+                }
+                if undoes_cuts {
+                    self.undo_cuts();
                 }
                 self.restart();
             }
@@ -359,6 +412,21 @@ fn run(steps: Vec<(Step, bool)>) {
         }
     }
     world.check();
+}
+
+#[test]
+fn mistakes_in_entering_a_generation_are_caught() {
+    for bug in [host::Bug::TrustedCut, host::Bug::OvertakenAppend] {
+        let (histories, mut runner) =
+            (prop::collection::vec((step(false), Just(true)), 70), TestRunner::deterministic());
+        let fails = |steps: &Vec<_>, bug| {
+            BUG.set(bug);
+            std::panic::catch_unwind(|| run(steps.clone())).is_err()
+        };
+        let mut histories = (0..200).map(|_| histories.new_tree(&mut runner).unwrap().current());
+        let caught = histories.find(|steps| fails(steps, Some(bug))).expect("it is caught");
+        assert!(!fails(&caught, None), "{bug:?}");
+    }
 }
 
 proptest! {
