@@ -5,7 +5,7 @@
 use dataflow::window::{Bound, Call, Function};
 use dataflow::{Ranking, Reducer};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Operator, WindowFrameBound, WindowFrameUnits};
+use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFrameUnits};
 use repr::SqlType;
 use trace::ColumnOrder;
 
@@ -15,7 +15,7 @@ use super::summands::position_in;
 use super::{Maintainer, unmaintainable};
 use crate::Result;
 use crate::kernel::{Arithmetic, Kernel, Limit};
-use crate::logical_plan::{Direction, Ids, Order, Tree, Window, with_used};
+use crate::logical_plan::{Aggregator, Direction, Ids, Order, Tree, Window, WindowFunction, with_used};
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build};
 
 type Frame = [Bound; 2];
@@ -141,9 +141,11 @@ impl Maintainer<'_> {
         let mut used = with_used(needed, functions.iter().flat_map(Ordered::args));
         used.extend(partition.iter().chain(keys.iter().map(|(key, _)| key)).cloned());
         let used = &used & &input.columns();
-        let rows = self.lower(input, &used)?;
+        let (with_ends, ends) = with_steady_ends(input, &functions, &mut self.ids);
+        let wanted = used.iter().chain(ends.iter().map(|(_, steady)| steady)).cloned().collect();
+        let rows = self.lower(with_ends.as_ref().unwrap_or(input), &wanted)?;
 
-        let mut calls = Calls { ids: &mut self.ids, values: Vec::new(), calls: Vec::new(), results: Vec::new() };
+        let mut calls = Calls { ids: &mut self.ids, ends, values: Vec::new(), calls: Vec::new(), results: Vec::new() };
         let order = Vec::from_iter(keys.iter().map(|(key, Direction { descending, nulls_first })| ColumnOrder {
             column: calls.value(key.scalar()),
             descending: *descending,
@@ -169,6 +171,8 @@ impl Maintainer<'_> {
 /// The value columns and the calls of a window, as they are asked for.
 struct Calls<'a> {
     ids: &'a mut Ids,
+    /// See [`with_steady_ends`].
+    ends: Vec<(Scalar, Column)>,
     values: Vec<Scalar>,
     calls: Vec<Call>,
     /// The columns of each call.
@@ -279,9 +283,51 @@ impl Calls<'_> {
             _ => offset.clone(),
         };
         let is_subtracted = is_before != direction.descending;
-        let [column, envelope] = [offset.clone(), furthest].map(|offset| self.value(moved(key, offset, is_subtracted)));
-        Ok(Bound::Value { column, envelope })
+        let [mut end, envelope] = [offset.clone(), furthest].map(|offset| moved(key, offset, is_subtracted));
+        if let Some((_, steady)) = self.ends.iter().find(|(own, _)| *own == end) {
+            end = build::only_if(build::not(build::is_null(key.scalar())), steady.scalar());
+        }
+        Ok(Bound::Value { column: self.value(end), envelope: self.value(envelope) })
     }
+}
+
+/// `input` with a column for each end of a `RANGE` of months among `functions`, if there is any. Also gives each row's own end,
+/// and that column.
+///
+/// A month before 30 March at noon is later than a month before 31 March at dawn. As in PostgreSQL, a frame's end never goes back
+/// from one row to the next, so it is the furthest that any row so far has reached.
+fn with_steady_ends(input: &Tree, functions: &[Ordered], ids: &mut Ids) -> (Option<Tree>, Vec<(Scalar, Column)>) {
+    let (mut tree, mut ends) = (None, Vec::<(Scalar, Column)>::new());
+    for function in functions {
+        let Kind::Function(window) = function.kind else { continue };
+        let [(key, direction)] = &window.order[..] else { continue };
+        for bound in [&window.frame.start_bound, &window.frame.end_bound] {
+            let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else { continue };
+            if !matches!(offset, ScalarValue::IntervalMonthDayNano(Some(by)) if by.months != 0) {
+                continue;
+            }
+            let own =
+                moved(key, offset.clone(), matches!(bound, WindowFrameBound::Preceding(_)) != direction.descending);
+            if ends.iter().any(|(other, _)| *other == own) {
+                continue;
+            }
+            let furthest = Window {
+                function: WindowFunction::Aggregate(if direction.descending {
+                    Aggregator::Min
+                } else {
+                    Aggregator::Max
+                }),
+                args: vec![own.clone()],
+                ties: Vec::new(),
+                frame: WindowFrame::new(Some(false)),
+                ..window.clone()
+            };
+            let (input, column) = (tree.unwrap_or_else(|| input.clone()), ids.column("", key.data_type.clone()));
+            tree = Some(Tree::Window { input: Box::new(input), column: column.clone(), window: Box::new(furthest) });
+            ends.push((own, column));
+        }
+    }
+    (tree, ends)
 }
 
 /// Binding has given the `key` of a `RANGE` a type that holds the result. A float may overflow to an infinity.
