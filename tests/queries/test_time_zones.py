@@ -34,6 +34,10 @@ EXPRESSIONS = """
     to_date('2018-10-28', 'YYYY-MM-DD'); to_timestamp(id); make_timestamptz(2018, 3, 25, id % 24, 30, 0)
     i AT TIME ZONE 'UTC'; l AT TIME ZONE 'UTC'; i AT TIME ZONE 'CET'; l AT TIME ZONE 'asia/tokyo'; d AT TIME ZONE 'UTC'
     date_bin('1 day', i, '2001-01-01'); date_bin('1 day', l, TIMESTAMPTZ '2001-01-01'); TIMESTAMPTZ 'epoch'
+    date_bin('1 day', d, TIMESTAMP '2001-01-01'); date_bin('7 days', d, l); date_bin('1 day', d, DATE '2001-01-01')
+    date_bin('5 hours', d, '2001-01-01'); date_bin('2 days', l, d); date_bin('2 days', i, d); date_bin('2 days', d, i)
+    date_bin('1 day', i, TIMESTAMP '2001-01-01'); date_bin('1 day', l, '2001-01-01 06:00'); date_trunc('week', d)
+    date_trunc('day', d); date_trunc('hour', d); date_trunc('day', d, 'America/Denver'); date_trunc('year', i)
 """
 
 
@@ -93,6 +97,78 @@ def test_a_range_of_days_or_months_is_postgresqls_or_is_refused_where_clocks_cha
             query = f"{select} FROM changes WHERE id BETWEEN {first} AND {first + 40} ORDER BY id"
             answer = ours.run(query)
             assert answer.rows == theirs.must(query) or "where the clocks change" in str(answer), query
+    for db in (ours, theirs):
+        db.close()
+
+
+# Each with what it means, as PostgreSQL is told. A date or a TIMESTAMP is counted on the clocks, and an instant is not.
+BUCKETS = {
+    "time_bucket('1 day', d)": "d::timestamptz",
+    "time_bucket('7 days', d)": "date_trunc('week', d::timestamp)::timestamptz",
+    "time_bucket('5 hours', d)": "date_bin('5 hours', d::timestamp, '2000-01-03')::timestamptz",
+    "time_bucket('3 days', d, '2018-11-04')": "date_bin('3 days', d::timestamp, '2018-11-04')::timestamptz",
+    "time_bucket('3 days', d, DATE '2018-07-01')": "date_bin('3 days', d::timestamp, '2018-07-01')::timestamptz",
+    "time_bucket('3 days', d, l::date - 1)": "(d - 1)::timestamptz",
+    "time_bucket('1 day', d, TIMESTAMP '2018-07-01 06:00')": "(d - INTERVAL '18 hours')::timestamptz",
+    "time_bucket('1 day', d, '2018-07-01 00:00+07')": "date_bin('1 day', d::timestamptz, '2018-07-01 00:00+07')",
+    "time_bucket('1 day', d, i)": "date_bin('1 day', d::timestamptz, i)",
+    "time_bucket('1 day', d, INTERVAL '6 hours')": "(d - INTERVAL '18 hours')::timestamptz",
+    "time_bucket('7 days', d, INTERVAL '-1 day')": "(date_trunc('week', d + 1 + TIME '00:00')::date - 1)::timestamptz",
+    "time_bucket('1 day', l, INTERVAL '6 hours')": "date_bin('1 day', l, '2000-01-01 06:00')",
+    "time_bucket('1 day', i, INTERVAL '6 hours')": "date_bin('1 day', i, '2000-01-01 06:00Z')",
+    "(SELECT window_end FROM tumble(t, d, '1 day', '6 hours') w WHERE w.id = t.id)": "d + INTERVAL '6 hours'",
+    "(SELECT max(window_start) FROM hop(t, i, '1 day', '2 days', '-2 hours') w WHERE w.id = t.id)": (
+        "date_bin('1 day', i, '2000-01-01 22:00Z')"
+    ),
+    "time_bucket('1 day', l)": "date_trunc('day', l)",
+    "time_bucket('7 days', l, DATE '2018-07-02')": "date_trunc('week', l)",
+    "time_bucket('1 day', i)": "date_trunc('day', i, 'UTC')",
+    "time_bucket('1 day', i, '2018-07-01')": "date_bin('1 day', i, '2018-07-01')",
+    "(SELECT window_end FROM tumble(t, d, '1 day') w WHERE w.id = t.id)": "d + INTERVAL '1 day'",
+    "(SELECT min(window_start) FROM hop(t, d, '1 day', '3 days') w WHERE w.id = t.id)": "d - INTERVAL '2 days'",
+    "(SELECT window_start FROM tumble(t, l, '1 day') w WHERE w.id = t.id)": "date_trunc('day', l)",
+    "(SELECT window_start FROM tumble(t, i, '1 day') w WHERE w.id = t.id)": "date_trunc('day', i, 'UTC')",
+    "(SELECT window_end FROM session(t, d, '1 day', id) w WHERE w.id = t.id)": "d + INTERVAL '1 day'",
+}
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_a_bucket_of_dates_starts_on_its_day_in_any_season(cluster, postgres, zone):
+    ours, theirs = engines.connect(cluster[0]), engines.Connection(postgres)
+    rows = ", ".join(f"({number}, '{at} UTC', '{at}', '{at}')" for number, at in enumerate(TIMES[:-1:4]))
+    for db in (ours, theirs):
+        db.must("DROP TABLE IF EXISTS t CASCADE; CREATE TABLE t (id INT, i TIMESTAMPTZ, l TIMESTAMP, d DATE)")
+        db.must(f"SET TimeZone = '{zone}'; INSERT INTO t VALUES {rows}")
+    for bucket, meaning in BUCKETS.items():
+        query = "SELECT id, ({})::text AS bucket FROM t".format
+        expected = theirs.must(f"{query(meaning)} ORDER BY id")
+        assert ours.must(f"{query(bucket)} ORDER BY id") == expected, bucket
+        ours.must(f"CREATE OR REPLACE MATERIALIZED VIEW v AS {query(bucket)}")
+        assert ours.must("SELECT * FROM v ORDER BY id") == expected, bucket
+    for db in (ours, theirs):
+        db.close()
+
+
+@pytest.mark.parametrize("order", ["l", "l DESC", "l NULLS FIRST", "i", "i DESC NULLS LAST", "l::date"])
+def test_a_view_has_postgresqls_range_of_months_through_the_ends_of_months(cluster, postgres, order):
+    ours, theirs = engines.connect(cluster[0]), engines.Connection(postgres)
+    frames = ["'1 month' PRECEDING", "BETWEEN CURRENT ROW AND '1 month' FOLLOWING"]
+    frames += ["BETWEEN '2 months 1 day' PRECEDING AND '1 month' PRECEDING"]
+    frames += ["BETWEEN '1 month' FOLLOWING AND UNBOUNDED FOLLOWING"]
+    sums = (f"sum(id) OVER (PARTITION BY id % 2 ORDER BY {order} RANGE {it}) AS s{at}" for at, it in enumerate(frames))
+    query = f"SELECT id, {', '.join(sums)} FROM t"
+    for db in (ours, theirs):
+        db.must("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT, l TIMESTAMP, i TIMESTAMPTZ)")
+        db.must("SET TimeZone = 'Asia/Tokyo'; INSERT INTO t VALUES (-1), (-2)")
+    ours.must(f"CREATE MATERIALIZED VIEW v AS {query}")
+    at = "TIMESTAMP '2023-01-27' + g % 5 * INTERVAL '1 month' + g * 37 % 131 * INTERVAL '1 hour'"
+    insert = f"INSERT INTO t SELECT g, {at}, {at} FROM generate_series({{}}, {{}}) g".format
+    changes = [insert(0, 99), "DELETE FROM t WHERE id % 3 = 0", *(insert(id, id) for id in range(100, 110))]
+    for change in [*changes, insert(110, 300), "DELETE FROM t WHERE extract(day FROM l) IN (28, 30)"]:
+        for db in (ours, theirs):
+            db.must(change)
+        expected = theirs.must(f"{query} ORDER BY id")
+        assert ours.must("SELECT * FROM v ORDER BY id") == ours.must(f"{query} ORDER BY id") == expected, change
     for db in (ours, theirs):
         db.close()
 

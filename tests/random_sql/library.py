@@ -117,6 +117,12 @@ def time_bucket(draw, type):
     return Node(type, "time_bucket('7 days', {0})", (draw.of(type),), theirs)
 
 
+@gives(TIMESTAMPTZ)
+def time_bucket_of_a_date(draw, type):
+    theirs = "date_bin('7 days', ({0})::timestamp, '2000-01-04')::timestamptz"
+    return Node(type, "time_bucket('7 days', ({0})::date, INTERVAL '1 day')", (draw.of(DATE),), theirs)
+
+
 @gives(BOOL)
 def without_case(draw, type):
     """PostgreSQL has `CITEXT` only in an extension, which compares in lower case."""

@@ -21,6 +21,8 @@ pub enum Rule {
     SchemasTellTablesApart,
     /// A column of a domain has that type, even if an enum in `public` has the same name.
     DomainsBeforeEnums,
+    /// `time_bucket` counts a `DATE` on its zone's clocks, and so does `date_bin` from a `TIMESTAMP`.
+    DatesOnClocks,
 }
 
 impl From<Rule> for Version {
@@ -32,6 +34,7 @@ impl From<Rule> for Version {
             | Rule::SpellingsOfPgDump
             | Rule::SchemasTellTablesApart
             | Rule::DomainsBeforeEnums => Self::SECOND,
+            Rule::DatesOnClocks => Self::THIRD,
         }
     }
 }

@@ -21,17 +21,19 @@ use crate::{Error, Kind, Result, SqlState, ast};
 const MAX_SERIES: usize = 20_000;
 /// How many windows of `HOP` a row may be in.
 const MAX_HOPS: i64 = 64;
+/// Where the windows of `TUMBLE` and `HOP` are counted from.
+const WINDOW_ORIGIN: &str = "1970-01-01 00:00Z";
 
 impl Binder<'_> {
     pub(super) fn table_function(&mut self, call: RowsCall, args: &[ast::FunctionArg]) -> Result<Bound> {
         let (name, args) = (&call.function.clone(), arguments(args)?);
         match (name.as_str(), &args[..]) {
-            ("tumble", &[rows, time, size]) => {
-                self.timed_rows(call, rows, time).and_then(|rows| self.windows_of_time(rows, size, size))
-            }
-            ("hop", &[rows, time, slide, size]) => {
-                self.timed_rows(call, rows, time).and_then(|rows| self.windows_of_time(rows, slide, size))
-            }
+            ("tumble", &[rows, time, size, ref offset @ ..]) if offset.len() < 2 => self
+                .timed_rows(call, rows, time)
+                .and_then(|rows| self.windows_of_time(rows, size, size, offset.first().copied())),
+            ("hop", &[rows, time, slide, size, ref offset @ ..]) if offset.len() < 2 => self
+                .timed_rows(call, rows, time)
+                .and_then(|rows| self.windows_of_time(rows, slide, size, offset.first().copied())),
             ("session", &[rows, time, gap, ref keys @ ..]) => {
                 self.timed_rows(call, rows, time).and_then(|(rows, time)| self.sessions(rows, time, gap, keys))
             }
@@ -156,7 +158,13 @@ impl Binder<'_> {
     }
 
     /// RisingWave's `TUMBLE` and `HOP`: each row once for each window that holds its time, with that window's ends.
-    fn windows_of_time(&mut self, (rows, time): (Bound, Scalar), slide: &ast::Expr, size: &ast::Expr) -> Result<Bound> {
+    fn windows_of_time(
+        &mut self,
+        (rows, time): (Bound, Scalar),
+        slide: &ast::Expr,
+        size: &ast::Expr,
+        offset: Option<&ast::Expr>,
+    ) -> Result<Bound> {
         let Bound { mut tree, mut outputs, order } = rows;
         let (slide, size) = (self.cell(slide)?, self.cell(size)?);
         let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
@@ -166,7 +174,11 @@ impl Binder<'_> {
             size_micros % slide_micros != 0 || hops > MAX_HOPS,
             &format!("a window that is not from 1 to {MAX_HOPS} slides"),
         )])?;
-        let mut start = self.bucket(&slide, &time, super::expr::quoted("1970-01-01 00:00Z".to_owned()))?;
+        let origin = match offset {
+            Some(offset) => self.cell(offset).and_then(|offset| self.origin_after(WINDOW_ORIGIN, &offset, &time))?,
+            None => super::expr::quoted(WINDOW_ORIGIN.to_owned()),
+        };
+        let mut start = self.bucket(&slide, &time, origin)?;
         if hops > 1 {
             let back = (0..hops).map(|hop| build::arithmetic(slide.clone(), Multiply, build::literal(hop)));
             let back = self.rows(vec![back.collect::<Result<_>>()?]);

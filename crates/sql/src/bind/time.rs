@@ -12,6 +12,7 @@ use crate::kernel::interval::{IntervalPart, Unit};
 use crate::kernel::{FUTURE, Kernel, Limit, MICROS_PER_DAY, Period, check_template};
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::types::{self, INTERVAL, TIMESTAMP, timestamptz};
+use crate::version_gate::Rule;
 use crate::{Error, Result, SqlState};
 
 /// Buckets count from a Monday, so that weeks start on one. Those of instants count from its midnight in UTC.
@@ -108,11 +109,15 @@ impl Binder<'_> {
                 if name == "make_timestamp" { stamp } else { self.convert(stamp, &timestamptz()) }
             }
             ("make_interval", parts) if parts.len() <= 7 => self.interval_of(parts, 0)?,
-            ("date_bin" | "time_bucket", [stride, value, origin @ ..]) if origin.len() < 2 => {
-                let zone = if value.data_type() == SqlType::Date { "" } else { " UTC" };
-                let origin = origin.first().cloned().unwrap_or_else(|| quoted(format!("{BUCKET_ORIGIN}{zone}")));
-                self.bucket(stride, value, origin)?
+            ("date_bin", [stride, value, origin]) => {
+                // As in PostgreSQL, a date is a `TIMESTAMP` beside one, and otherwise an instant.
+                let is_local = (value.data_type(), origin.data_type()) == (SqlType::Date, TIMESTAMP)
+                    && self.gate.has(Rule::DatesOnClocks);
+                let value = if is_local { build::cast(value.clone(), &TIMESTAMP) } else { value.clone() };
+                self.bucket(stride, &value, origin.clone())?
             }
+            ("date_bin" | "time_bucket", [stride, value]) => self.time_bucket(stride, value, None)?,
+            ("time_bucket", [stride, value, origin]) => self.time_bucket(stride, value, Some(origin))?,
             ("to_timestamp", [seconds]) => {
                 let seconds = self.decide(seconds.clone(), &SqlType::Float64)?;
                 let micros_of = |seconds| {
@@ -254,6 +259,38 @@ impl Binder<'_> {
                 .with_hint("For months and years, use date_trunc()."));
         }
         Ok(micros)
+    }
+
+    /// `shift` is an origin, or an offset from the usual one. Dates are counted on the zone's clocks, where all days are equally long.
+    fn time_bucket(&mut self, stride: &Scalar, value: &Scalar, shift: Option<&Scalar>) -> Result<Scalar> {
+        let is_date = value.data_type() == SqlType::Date;
+        let usual = format!("{BUCKET_ORIGIN}{}", if is_date { "" } else { " UTC" });
+        let origin = match shift {
+            Some(offset) if offset.data_type() == INTERVAL => self.origin_after(&usual, offset, value)?,
+            origin => origin.cloned().unwrap_or_else(|| quoted(usual)),
+        };
+        if is_date && self.is_local(&origin)? && (self.zone().rules().is_fixed() || self.gate.has(Rule::DatesOnClocks))
+        {
+            let start = self.bucket(stride, &build::cast(value.clone(), &TIMESTAMP), origin)?;
+            return Ok(self.convert(start, &timestamptz()));
+        }
+        self.bucket(stride, value, origin)
+    }
+
+    /// The origin for buckets of `value` that start an `offset` after the `usual` one.
+    pub(super) fn origin_after(&mut self, usual: &str, offset: &Scalar, value: &Scalar) -> Result<Scalar> {
+        let is_local = [SqlType::Date, TIMESTAMP].contains(&value.data_type());
+        let usual = self.decide(quoted(usual.to_owned()), &if is_local { TIMESTAMP } else { timestamptz() })?;
+        build::arithmetic(usual, Add, self.implicit(offset.clone(), &INTERVAL)?)
+    }
+
+    /// Whether `origin` is a date or a time on the zone's clocks, and not an instant of its own.
+    fn is_local(&mut self, origin: &Scalar) -> Result<bool> {
+        if !matches!(origin.as_call(), Some((Op::Quoted(_), _))) {
+            return Ok(origin.data_type() != timestamptz());
+        }
+        let on_clocks = self.decide(origin.clone(), &TIMESTAMP)?;
+        Ok(self.convert(on_clocks, &timestamptz()) == self.decide(origin.clone(), &timestamptz())?)
     }
 
     /// The latest time not after `value` that is a whole number of strides from `origin`.

@@ -27,7 +27,7 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("date_trunc", &[TEXT, TIMESTAMP], TIMESTAMP, BUILT).means("The start of its hour, day, week or other unit."),
     function("date_trunc", &[TEXT, TIMESTAMPTZ, TEXT], TIMESTAMPTZ, BUILT).optional(1).means("The same in a time zone, or in the session's."),
     function("date_bin", &[INTERVAL, TIMESTAMPTZ, TIMESTAMPTZ], TIMESTAMPTZ, BUILT).means("The start of its stretch of that length, counted from the last time."),
-    function("time_bucket", &[INTERVAL, TIMESTAMPTZ, TIMESTAMPTZ], TIMESTAMPTZ, BUILT).optional(1).means("The same, counted from Monday 2000-01-03 unless told otherwise."),
+    function("time_bucket", &[INTERVAL, TIMESTAMPTZ, TIMESTAMPTZ], TIMESTAMPTZ, BUILT).optional(1).means("The same, from Monday 2000-01-03 unless told otherwise. See [buckets](sql.md#buckets-of-time)."),
     function("date", &[TIMESTAMPTZ], DATE, BUILT).means("As the cast."),
     function("age", &[TIMESTAMP, TIMESTAMP], INTERVAL, BUILT).optional(1).means("The first less the second, in years, months and days. One alone is taken from today."),
     function("timezone", &[TEXT, TIMESTAMPTZ], TIMESTAMP, BUILT).means("As `AT TIME ZONE`."),
