@@ -12,8 +12,8 @@
 
 A model that attacked the second fix showed two needless refusals. Under `REPEATABLE READ`, the snapshot's older mark passed for a change. And `LOCK TABLE`, `max(id)` and `RESTART` failed 3 times in 25 beside six writers, whenever one of them took a block. We then left out the guard under any lock, and it got 500 ids twice beside a lock on another table.
 
-**Still open:** A transaction that has locked all the tables that use the sequence is guarded only if its restart is at or past the mark. An insert draws before it waits for a lock, so otherwise the usual `LOCK TABLE`, `max(id)` and `RESTART` would not commit beside writers. Those inserts fail with 40001, so only a value that is drawn for something else comes twice. `tests/known_bugs/test_overtaken_restarts.py` shows it.
+The third fix left it out only under a lock on all the sequence's tables, and a value that was drawn for something else still came twice. The guard now holds always, and under such a lock draws wait for the transaction. See [831](../831-how-does-a-restart-commit-beside-writers.md).
 
-**Test:** `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/schemas/test_sequence_calls.py`.
+**Test:** `test_draws_wait_for_a_restart_under_a_lock`, `test_a_restart_ahead_does_not_commit_once_others_have_drawn_past_it` and `test_a_restart_among_a_nodes_unused_values_commits_only_if_none_is_drawn` in `tests/schemas/test_sequence_calls.py`.
 
 **Cost:** In a transaction, a restart that goes back to a value other than the first can fail while others draw, and skips some values if it is rolled back.

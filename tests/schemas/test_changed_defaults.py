@@ -1,5 +1,8 @@
 """A retraction that lacks a column whose default has been altered is refused, as it could miss its row."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pyarrow as pa
 import pytest
@@ -85,6 +88,71 @@ def test_no_value_is_made_up_for_a_retraction_that_waits_for_its_row(db, column,
     write(db, "insert", (1, 1))
     db.execute(script.format(f"ALTER TABLE t ADD c {column}"))
     assert db.execute("SELECT a, _diff FROM signed_rows('t')").fetchall() == [(2, 1)]
+
+
+@pytest.mark.parametrize("script", ["{}", "SELECT 1; {}; SELECT 1"], ids=["alone", "in a transaction"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER c SET DEFAULT 6",
+        "ALTER c DROP DEFAULT",
+        "ALTER c SET DEFAULT extract(epoch FROM now())",
+        "ALTER c TYPE BIGINT USING c * 100",
+        "ADD d INT DEFAULT 1, ALTER d SET DEFAULT 2",
+    ],
+)
+def test_no_default_is_altered_while_a_retraction_waits_for_its_row(db, change, script):
+    db.execute("CREATE TABLE t (a BIGINT, c BIGINT DEFAULT 5)")
+    write(db, "insert", (1, -1), (2, 1))
+    with pytest.raises(psycopg.DataError, match="negative counts"):
+        db.execute(script.format(f"ALTER TABLE t {change}"))
+    write(db, "insert", (1, 1))
+    db.execute(script.format(f"ALTER TABLE t {change}"))
+    assert db.execute("SELECT a, _diff FROM signed_rows('t')").fetchall() == [(2, 1)]
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_transactions_own_rows_count_when_it_alters_a_default(db, is_new):
+    create, alter = "CREATE TABLE t (a BIGINT, c BIGINT DEFAULT 5);", "ALTER TABLE t ALTER c SET DEFAULT 6"
+    if not is_new:
+        db.execute(create)
+    with pytest.raises(psycopg.DataError, match="negative counts"):
+        db.execute(f"{create * is_new} INSERT INTO t (a, _diff) VALUES (1, -1); {alter}")
+    db.execute(f"{create * is_new} INSERT INTO t (a, _diff) VALUES (1, -1)")
+    db.execute(f"INSERT INTO t VALUES (1); {alter}")
+    assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+@pytest.mark.parametrize("change", ["ADD d TIMESTAMPTZ DEFAULT now()", "ALTER c SET DEFAULT 6"])
+def test_no_retraction_is_stranded_by_coming_during_the_change(cluster, db, change):
+    db.execute("CREATE TABLE t (a BIGINT, c BIGINT DEFAULT 5); INSERT INTO t SELECT generate_series(1, 500000)")
+    with ThreadPoolExecutor() as pool:
+        altered, waiting = pool.submit(cluster[1].sql, f"ALTER TABLE t {change}"), []
+        db.execute("SELECT count(*) FROM t")
+        with contextlib.suppress(psycopg.errors.UndefinedColumn, psycopg.errors.SerializationFailure):
+            while not altered.done():
+                write(db, "insert", (-len(waiting), -1))
+                waiting.append((-len(waiting), 1))
+    assert altered.exception() is None or "negative counts" in str(altered.exception())
+    write(db, "copy", *waiting)
+    assert db.execute("SELECT * FROM negative_rows('t')").fetchall() == []
+
+
+@pytest.mark.parametrize(
+    ("zone", "default", "change"),
+    [
+        ("UTC", "'2020-01-01'", "ALTER TABLE t SET (timezone = 'Asia/Tokyo')"),
+        ("Asia/Tokyo", "'2020-01-01'", "ALTER TABLE t RESET (timezone)"),
+        ("Asia/Tokyo", "'2020-01-01'", "ALTER TABLE t ALTER c SET DEFAULT '2020-01-01 00:00Z'"),
+        ("UTC", "'2020-01-01 00:00Z'", "SET TIME ZONE 'Asia/Tokyo'; ALTER TABLE t ALTER c SET DEFAULT '2020-01-01'"),
+    ],
+)
+def test_a_default_that_its_zone_has_changed_counts_as_altered(db, zone, default, change):
+    db.execute(f"SET TIME ZONE '{zone}'; CREATE TABLE t (a BIGINT, c TIMESTAMPTZ DEFAULT {default})")
+    write(db, "insert", (1, 1))
+    db.execute(change)
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="a retraction needs"):
+        write(db, "insert", (1, -1))
 
 
 def test_an_insert_may_ask_for_the_present_default(db):

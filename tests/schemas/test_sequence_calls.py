@@ -1,6 +1,8 @@
 """A sequence's functions are called as often as in PostgreSQL, and in its order. Expectations are PostgreSQL's."""
 
 import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from psycopg import errors
@@ -213,20 +215,64 @@ def test_a_restart_at_the_beginning_commits_whatever_others_have_drawn(cluster, 
 DRAWS = "SELECT nextval('s') FROM generate_series(1, 1000)"
 
 
-@pytest.mark.parametrize(
-    "before, after",
-    [("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t", "SELECT 1"), ("BEGIN; LOCK TABLE t", DRAWS)],
-    ids=["draws since its snapshot", "draws under its lock"],
-)
-def test_a_restart_that_goes_back_commits_after(cluster, db, before, after):
+def test_a_restart_that_goes_back_commits_after_draws_since_its_snapshot(cluster, db):
     db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT DEFAULT nextval('s')); SELECT setval('s', 10)")
     with cluster[1].connect() as migration:
-        migration.execute(before)
-        db.execute(DRAWS if "LOCK" in before else f"{DRAWS}; INSERT INTO t VALUES (1)")
+        migration.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        db.execute(f"{DRAWS}; INSERT INTO t VALUES (1)")
         migration.execute("ALTER SEQUENCE s RESTART WITH 5")
-        db.execute(after)
         migration.execute("SELECT * FROM t; COMMIT")
     assert db.execute("SELECT nextval('s')").fetchone() == (5,)
+
+
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+@pytest.mark.parametrize("start", [3, 4, 50], ids=["behind the mark", "at it", "ahead"])
+def test_draws_wait_for_a_restart_under_a_lock(cluster, db, start, end):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT DEFAULT nextval('s'))")
+    # The second call takes a block of two values.
+    assert [db.execute("SELECT nextval('s')").fetchone()[0] for _ in range(2)] == [1, 2]
+    with cluster[1].connect() as migration, ThreadPoolExecutor() as pool:
+        migration.execute(f"BEGIN; LOCK TABLE t; ALTER SEQUENCE s RESTART WITH {start}")
+        db.execute("SET statement_timeout = 300")
+        with pytest.raises(errors.QueryCanceled):
+            db.execute("SELECT nextval('s')")
+        db.execute("RESET statement_timeout")
+        statements = ["SELECT nextval('s')", "INSERT INTO t DEFAULT VALUES RETURNING n"]
+        waiting = [pool.submit(node.sql, statement) for node in (cluster[0], cluster[1]) for statement in statements]
+        assert not wait(waiting, timeout=0.5).done
+        migration.execute(end)
+        given = [draw.result()[0][0] for draw in waiting] + [value for (value,) in db.execute(DRAWS)]
+    assert len(set(given)) == len(given)
+    assert min(given) == (start if end == "COMMIT" else 4)
+
+
+def test_a_transaction_does_not_wait_for_a_restart_that_it_has_taken_back(db):
+    db.execute("CREATE TABLE t (n SERIAL); SET statement_timeout = '10s'")
+    db.execute("BEGIN; LOCK TABLE t; SAVEPOINT a; ALTER SEQUENCE t_n_seq RESTART WITH 9; ROLLBACK TO a")
+    assert db.execute("INSERT INTO t DEFAULT VALUES RETURNING n").fetchone() == (1,)
+    db.execute("ALTER SEQUENCE t_n_seq RESTART WITH 9; ROLLBACK")
+    assert db.execute("BEGIN; LOCK TABLE t").execute("INSERT INTO t DEFAULT VALUES RETURNING n").fetchone() == (2,)
+    db.execute("COMMIT")
+
+
+def test_a_restart_after_the_last_id_commits_beside_writers(cluster, db):
+    db.execute("CREATE TABLE t (id SERIAL PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
+
+    def write(node):
+        with node.connect() as writer:
+            while not done.is_set():
+                with contextlib.suppress(errors.SerializationFailure):
+                    writer.execute("INSERT INTO t DEFAULT VALUES")
+
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as ending:
+        ending.callback((done := threading.Event()).set)
+        writers = [pool.submit(write, cluster[number % 2]) for number in range(4)]
+        for _ in range(15):
+            with db.transaction():
+                db.execute("LOCK TABLE t")
+                (last,) = db.execute("SELECT max(id) FROM t").fetchone()
+                db.execute(f"ALTER SEQUENCE t_id_seq RESTART WITH {last + 1}")
+    assert [writer.exception() for writer in writers] == [None] * 4
 
 
 @pytest.mark.parametrize("lock", ["UPDATE other SET n = 1", "UPDATE t SET n = 1 WHERE id = 1"])

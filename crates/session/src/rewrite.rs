@@ -135,10 +135,9 @@ impl Frontend {
         }
         let carrier = Carrier::new([old.clone(), new], statement, catalog, session, node.read(None).await?.time())?;
         let copy = Copy { frontend: self, carrier: &carrier, scan: Arc::new(Scan::everything(&old)?), permission };
-        let claim = || node.stage(std::slice::from_ref(&old.id), copy.permission.clone());
         // A later retraction could not be carried to the row that it cancels.
         if carrier.needs_new_keys() || carrier.is_volatile() {
-            rewrite.claim = Some(claim().await?);
+            rewrite.claim = Some(copy.claim().await?);
             copy.all().await?;
             return Ok(rewrite);
         }
@@ -157,7 +156,7 @@ impl Frontend {
                 is_built = outcome.map(|_| true)?;
             }
         }
-        rewrite.claim = Some(claim().await?);
+        rewrite.claim = Some(copy.claim().await?);
         copy.since(&copied).await.map(|_| rewrite)
     }
 
@@ -194,8 +193,17 @@ impl Copy<'_> {
     /// Gives the time that the successor then equals.
     async fn all(&self) -> Result<Arc<Reading>> {
         let reading = self.frontend.node.read(None).await?;
-        let checked = |signed| self.carrier.check_contents(&signed).map(|()| signed);
-        self.write(reading.scan(self.scan.clone()).map(move |signed| checked(signed?)).boxed()).await.map(|()| reading)
+        self.write(reading.scan(self.scan.clone())).await.map(|()| reading)
+    }
+
+    /// Keeps writers out of the old table, once it is known to have no retraction that the new one would strand.
+    async fn claim(&self) -> Result<StagedWrite> {
+        let (node, old) = (&self.frontend.node, &self.carrier.old);
+        let claim = node.stage(std::slice::from_ref(&old.id), self.permission.clone()).await?;
+        if self.carrier.strands_retractions() {
+            old.require_no_waiting_retractions(&*node.read(None).await?).await?;
+        }
+        Ok(claim)
     }
 
     async fn since(&self, copied: &Reading) -> Result<Arc<Reading>> {

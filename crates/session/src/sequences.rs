@@ -6,6 +6,8 @@
 //! A sequence that a transaction has created or restarted is that transaction's own until the commit, which saves how far
 //! it has come. One that it has only altered stays shared: it draws from the cluster's mark, by its own definition.
 
+mod restarts;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use repr::RelationId;
 use sql::{Altered, Catalog, Change, Deferred, Error, Need, Object, Result, Sequence, SqlState};
 
+use self::restarts::Announced;
 use crate::Frontend;
 use crate::access::Caller;
 
@@ -105,6 +108,8 @@ struct State {
     /// Those whose step or bounds the transaction has changed.
     altered: BTreeSet<RelationId>,
     drawn: Drawn,
+    /// Those whose draws wait for the transaction.
+    announced: BTreeMap<RelationId, Announced>,
 }
 
 impl std::fmt::Debug for SessionSequences {
@@ -165,7 +170,7 @@ impl SessionSequences {
     /// A provisional id will stand for another sequence in the next transaction.
     pub(crate) fn end_transaction(&self) {
         let state = &mut *self.state.lock();
-        (state.starts, state.altered, state.drawn) = Default::default();
+        (state.starts, state.altered, state.drawn, state.announced) = Default::default();
         if !state.own.is_empty() {
             state.own.clear();
             state.last_of.retain(|id, _| !id.is_provisional());
@@ -234,15 +239,6 @@ impl SessionSequences {
         tokio::task::block_in_place(wait)
     }
 
-    /// Has all nodes give up their unused values of `sequence`, so that any later draw moves its mark.
-    pub(crate) fn void_blocks(&self, sequence: &Object) -> Result<()> {
-        let void = |stored: &mut Sequence| {
-            stored.epoch += 1;
-            Ok(())
-        };
-        self.commit(sequence, || Ok(()), void).map_err(nothing_written)
-    }
-
     fn take_shared(&self, object: &Object, count: usize) -> Result<Vec<i64>> {
         let catalog = self.frontend.node.known_catalog();
         let (known, altered) = (committed(&catalog, object)?, self.altered(object)?);
@@ -253,15 +249,21 @@ impl SessionSequences {
             *block = Block { epoch: known.epoch, ..Block::default() };
         }
         let mut values = Vec::with_capacity(count);
+        // The epoch of an announced restart that is not to be waited for.
+        let mut passed_over = self.state.lock().announced.get(&object.id).map(|own| own.epoch);
         while values.len() < count {
             if block.left == 0 {
                 let size = block.next_size(known).max((count - values.len()) as u64);
                 let (name, altered) = (object.name.clone(), altered.clone());
                 let take = move |stored: &mut Sequence| {
                     let (epoch, restarts) = (stored.epoch, stored.restarts);
+                    if stored.awaits_restart && passed_over != Some(epoch) {
+                        return Ok(Err(epoch));
+                    }
+                    stored.awaits_restart = false;
                     change_as(altered.as_ref(), stored, |it| {
                         let ((next, left), increment) = (it.take(size, &name)?, it.increment);
-                        Ok(Block {
+                        Ok(Ok(Block {
                             epoch,
                             restarts,
                             next,
@@ -270,14 +272,22 @@ impl SessionSequences {
                             size,
                             taken_at: Some(Instant::now()),
                             failure: None,
-                        })
+                        }))
                     })
                 };
-                *block = self.commit(object, sql::budget::check_wanted, take).map_err(|error| {
+                let taken = self.commit(object, sql::budget::check_wanted, take).map_err(|error| {
                     let error = nothing_written(error);
                     block.failure = (error.sqlstate == node::UNAVAILABLE).then(|| (Instant::now(), error.clone()));
                     error
                 })?;
+                match taken {
+                    Ok(taken) => *block = taken,
+                    Err(epoch) => {
+                        self.wait_for_restart(object, epoch)?;
+                        passed_over = Some(epoch);
+                        continue;
+                    }
+                }
             }
             self.state.lock().drawn.0.entry(object.id).or_insert(block.restarts);
             block.give(&mut values, count);

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use exchange::{Call, Survey};
+use futures::TryStreamExt;
 use node::Node;
 use repr::{Version, Versions};
-use sql::{Catalog, Relation, Result};
+use sql::{Catalog, Relation, Result, Scan, Source};
 
 use crate::Frontend;
 
@@ -37,6 +38,11 @@ pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
         }
         if let Err(error) = raise_version(node).await {
             tracing::warn!(%error, "the cluster's version is not raised yet");
+        }
+        for table in node.known_catalog().tables_with_doubtful_defaults() {
+            if let Err(error) = check_defaults(node, table).await {
+                tracing::warn!(table = table.name, %error, "a table's defaults are not checked yet");
+            }
         }
         for view in node.known_catalog().pinned().filter(|relation| !relation.is_table()) {
             let began = Instant::now();
@@ -70,6 +76,30 @@ async fn raise_version(node: &Node) -> Result<()> {
         tracing::info!(%version, "raised the cluster's version");
     }
     Ok(())
+}
+
+/// Others go on writing. No row can get an earlier default meanwhile, and no retraction can leave a doubtful one out.
+async fn check_defaults(node: &Node, table: &Arc<Relation>) -> Result<()> {
+    let mut kept = table.doubtful_defaults();
+    let mut rows = node.read(None).await?.scan(Arc::new(Scan::everything(table)?));
+    while !kept.is_empty()
+        && let Some(signed) = rows.try_next().await?
+    {
+        table.keep_columns_at_default(&mut kept, &signed);
+    }
+    node.alter(|catalog| catalog.settle_defaults(table, &kept)).await.map(drop)
+}
+
+/// For a new connection. Waits for the review that checks the defaults of a small table, so that its retractions need no second try.
+pub async fn wait_for_review(node: &Node) {
+    let is_due = || {
+        let catalog = node.known_catalog();
+        catalog.version() < Version::OLDEST || catalog.tables_with_doubtful_defaults().next().is_some()
+    };
+    let began = Instant::now();
+    while node.is_ready() && began.elapsed() < 2 * REVIEW_PERIOD && is_due() {
+        tokio::time::sleep(REVIEW_PERIOD / 20).await;
+    }
 }
 
 async fn rebuild(frontend: &Arc<Frontend>, view: Arc<Relation>) -> Result<()> {

@@ -73,21 +73,24 @@ impl Transaction {
                 break (latest, tried);
             }
         };
-        // A new column's sequence must be created with its first values, which takes a transaction.
-        if is_alone && tried.new_table().is_none() {
+        let before = self.preview(&latest)?;
+        let stranding = tried.stranding_retractions(&before);
+        // A new column's sequence must be created with its first values, and what is read must stay so. Both take a transaction.
+        if is_alone && tried.new_table().is_none() && stranding.is_none() {
             return Ok(ReadyChange(Rest::Make(change)));
         }
-        // The commit must learn of others' draws. Writers that a lock keeps out draw too, but they will fail instead.
-        for sequence in tried.sequences_moved_back().into_iter().filter_map(|id| latest.object(id)) {
+        if let Some(table) = stranding {
+            self.require_no_waiting_retractions(&table).await?;
+        }
+        // The commit must learn of others' draws. A writer draws before it waits for its table, so under a lock it waits for the draw.
+        for (id, is_behind) in tried.moved_sequences() {
             let mut users = LockSet::default();
-            latest.tables_drawing_from(sequence.id).for_each(|table| users.add_table(table.id));
-            if !users.is_empty() && self.state.lock.as_ref().is_some_and(|lock| lock.covers(&users)) {
-                tried.allow_draws(sequence.id);
-            } else {
-                self.sequences.void_blocks(sequence)?;
+            latest.tables_drawing_from(id).for_each(|table| users.add_table(table.id));
+            let is_locked = !users.is_empty() && self.state.lock.as_ref().is_some_and(|lock| lock.covers(&users));
+            if let Some(sequence) = latest.object(id).filter(|_| is_behind || is_locked) {
+                tried.excuse_draws(id, self.sequences.void_blocks(sequence, is_locked)?);
             }
         }
-        let before = self.preview(&latest)?;
         let versions = tried.new_table().and_then(|new| Some([before.current(new.lineage)?.clone(), new.clone()]));
         let notices = self.keep_change(&change, |deferred| Ok(deferred.keep(tried)))?;
         if let Some((versions, statement)) = versions.zip(statement) {
@@ -158,6 +161,15 @@ impl Transaction {
         Ok(notices)
     }
 
+    /// Of a locked `table`, as the commit would leave it.
+    async fn require_no_waiting_retractions(&mut self, table: &Arc<Relation>) -> Result<()> {
+        self.waits.regain_lock(&mut self.state).await?;
+        self.state.read_tables.insert(table.id);
+        let latest = self.node.read(None).await?;
+        let (now, own) = (latest.time(), self.state.writes.of(table.id)?.map(|writes| (table.id, writes)));
+        table.require_no_waiting_retractions(&Overlay::new(latest, now, BTreeMap::from_iter(own), None)).await
+    }
+
     /// Gives the `new` version of a locked table the rows of the `old`.
     async fn carry_rows(
         &mut self,
@@ -180,9 +192,11 @@ impl Transaction {
         let own = self.state.writes.of(old.id)?.map(|writes| (old.id, writes));
         let mut rows = Overlay::new(reading, now, BTreeMap::from_iter(own), None).scan(everything);
         let carrier = Carrier::new([old, new.clone()], statement, catalog, session, now)?;
+        if carrier.strands_retractions() {
+            self.require_no_waiting_retractions(&carrier.old).await?;
+        }
         let mut portions = Portions::new(&carrier);
         while let Some(mut signed) = rows.try_next().await? {
-            carrier.check_contents(&signed)?;
             while signed.num_rows() > 0 {
                 let kept = self.keep(&new, portions.carry_some(&mut signed)?, carrier.needs_new_keys());
                 kept.map_err(|error| error.with_hint("Outside a transaction, ALTER TABLE takes a table of any size."))?;

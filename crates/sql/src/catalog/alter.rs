@@ -156,7 +156,7 @@ impl Catalog {
         let mut ordered = Vec::from_iter(actions);
         ordered.sort_by_key(|action| draft.pass_of(action, actions));
         ordered.iter().try_for_each(|action| draft.apply(action).and_then(|()| draft.settle_columns()))?;
-        let Draft { mut catalog, mut table, needs_rewrite, orphans, mut notices, .. } = draft;
+        let Draft { catalog, table, notices, .. } = &mut draft;
         table.name_constraints(&old.qualified.name, |name| self.names_another_key(&old.qualified, name));
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
@@ -164,15 +164,17 @@ impl Catalog {
         let is_as_before =
             |new: &TableColumn| before.columns.iter().any(|it| it.id == new.id && it.default == new.default);
         for column in table.columns.iter().filter(|column| !is_as_before(column)) {
-            let mut binder = Binder::new(&catalog, None).in_edition(definition.edition).on_path(path);
+            let mut binder = Binder::new(catalog, None).in_edition(definition.edition).on_path(path);
             Planning::Definition.run(|| catalog.define_column(&mut binder, column))?;
         }
         let renames_column = actions.iter().any(|action| matches!(action, Action::RenameColumn { .. }));
         let mut pin = definition.pin;
         if !renames_column {
-            catalog.settle_zone(old, before, &mut table, statement)?;
-            pin = catalog.pin_after(old, before, &table, path)?;
+            catalog.settle_zone(old, before, table, statement)?;
+            pin = catalog.pin_after(old, before, table, path)?;
+            draft.note_new_zone(&statement.zone)?;
         }
+        let Draft { mut catalog, table, needs_rewrite, orphans, mut notices, .. } = draft;
         let definition = Definition { form: Some(Form::Table(Arc::new(table))), pin, ..definition };
         let mut created = None;
         if needs_rewrite {

@@ -92,20 +92,9 @@ impl Carrier {
         self.is_volatile
     }
 
-    /// Fails if the old table's `contents` have a retraction which its insertion could no longer cancel.
-    pub fn check_contents(&self, contents: &RecordBatch) -> Result<()> {
-        let Form::Table(table) = &self.new.form else { return Ok(()) };
-        let gets_time = |(column, rule): (&TableColumn, &super::Rule)| {
-            matches!(column.fill, Some(Fill::Added(_))) && rule.default.as_ref().is_some_and(Scalar::uses_now)
-        };
-        let varies = self.is_volatile || table.columns.iter().zip(&self.new.rules).any(gets_time);
-        let counts = contents.column(contents.num_columns() - 1).as_primitive::<Int64Type>().values();
-        if self.new.kind == Kind::Table && varies && counts.iter().any(|count| *count < 0) {
-            let message = "a table that has negative counts can't get a column whose default varies";
-            return Err(Error::new(SqlState::DATA_EXCEPTION, message)
-                .with_hint("negative_rows() lists them. Insert them to cancel them."));
-        }
-        Ok(())
+    /// Whether a row that is written later may fail to cancel a retraction that is carried.
+    pub fn strands_retractions(&self) -> bool {
+        self.is_volatile && self.new.kind == Kind::Table || self.new.strands_retractions_of(&self.old)
     }
 
     /// `signed` is of the old table.

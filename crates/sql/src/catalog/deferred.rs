@@ -80,15 +80,24 @@ impl Tried {
         self.step.as_ref()?.0.footprint.new_table.as_ref()
     }
 
-    /// The committed sequences that it restarts among values that nodes have taken, other than at their beginning.
-    pub fn sequences_moved_back(&self) -> Vec<RelationId> {
-        let moved = self.step.iter().flat_map(|(step, _)| &step.footprint.moved);
-        moved.filter(|it| it.is_behind && !it.sequence.is_provisional()).map(|it| it.sequence).collect()
+    /// The table of the preview `before` it whose retractions it would [strand](Relation::strands_retractions_of) with no rewrite.
+    pub fn stranding_retractions(&self, before: &Catalog) -> Option<Arc<Relation>> {
+        let (_, after) = self.step.as_ref().filter(|(step, _)| step.change.may_replace())?;
+        let is_stranded = |old: &&Arc<Relation>| {
+            after.by_id(old.id).is_some_and(|new| !Arc::ptr_eq(new, old) && new.strands_retractions_of(old))
+        };
+        before.relations().find(is_stranded).cloned()
     }
 
-    /// Lets it commit whatever others draw from `sequence`.
-    pub fn allow_draws(&mut self, sequence: RelationId) {
-        self.step.iter_mut().for_each(|(step, _)| step.footprint.moved.retain(|it| it.sequence != sequence));
+    /// The sequences that it restarts other than at their beginning, and whether that is among values that nodes have taken.
+    pub fn moved_sequences(&self) -> Vec<(RelationId, bool)> {
+        self.step.iter().flat_map(|(step, _)| &step.footprint.moved).map(|it| (it.sequence, it.is_behind)).collect()
+    }
+
+    /// Counts the values of `sequence` that come before `next` as taken before this change.
+    pub fn excuse_draws(&mut self, sequence: RelationId, next: i128) {
+        let moved = self.step.iter_mut().flat_map(|(step, _)| &mut step.footprint.moved);
+        moved.filter(|it| it.sequence == sequence).for_each(|it| it.mark = it.mark.max(next * it.direction));
     }
 
     pub fn drops(&self, id: RelationId) -> bool {

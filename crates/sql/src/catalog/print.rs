@@ -170,6 +170,7 @@ impl Catalog {
             let varies =
                 rule.default.as_ref().is_some_and(|it| (it.uses_now() || it.is_volatile()) && !it.has_effects());
             column.is_added &= varies;
+            column.had_other_default |= column.has_doubtful_default;
         }
         table.options.extend(definition.version_option());
         let is_as_written =

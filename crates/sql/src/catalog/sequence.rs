@@ -36,6 +36,9 @@ pub struct Sequence {
     /// How often `RESTART` has set it.
     #[serde(default)]
     pub restarts: u64,
+    /// Whether a transaction that has locked its tables is about to restart it, so that draws should wait.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_restart: bool,
     /// That of its owner, if it has one.
     pub column: Option<ColumnId>,
 }
@@ -70,6 +73,7 @@ impl Sequence {
             is_called: false,
             epoch: 0,
             restarts: 0,
+            awaits_restart: false,
             column: None,
         };
         let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));
@@ -244,6 +248,7 @@ impl Catalog {
         let old = object.sequence().ok_or_else(|| Error::internal(&object.name))?;
         let mut new = old.clone().with_bounds(options)?.with_position(options)?;
         new.restarts += u64::from(options.restart.is_some());
+        new.awaits_restart &= options.restart.is_none();
         new.epoch += u64::from(new != *old);
         let mut catalog = self.replace_object(object.with_sequence(new));
         catalog.change_owner(object.id, options, path).map(|()| catalog)

@@ -36,6 +36,9 @@ pub struct TableColumn {
     /// Whether its default has been altered, so that writers which left it out may have got another.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub had_other_default: bool,
+    /// Whether it may have been, before that was recorded, and its rows have yet to be looked at.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_doubtful_default: bool,
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,

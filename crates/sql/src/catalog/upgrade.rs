@@ -4,6 +4,7 @@
 //! change, each view that would now be planned otherwise is *pinned* to the version before. It is later given a successor
 //! with no pin. So the rows of an arrangement are all made by one version's rules. A table [keeps its pin](pinned_table).
 
+mod doubtful_defaults;
 mod pinned_table;
 
 use std::sync::Arc;
@@ -67,6 +68,9 @@ impl Catalog {
                 definition.pin.get_or_insert(former);
             }
             catalog.definitions.insert(relation.id, Arc::new(definition));
+        }
+        if former < Version::THIRD {
+            catalog.doubt_first_defaults();
         }
         Altered::to(catalog)
     }

@@ -1,18 +1,21 @@
 //! No retraction is taken that would miss its row because a default has stood in for one of its values.
 //!
 //! A default that differs in each row never matches. One that differs only in time, or has been altered, matches the rows of the same
-//! write, if all of that has one time, as a transaction or a load does.
+//! write, if all of that has one time, as a transaction or a load does. And no default comes to vary while a retraction that may
+//! have got it still waits for its row.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, SortField};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::catalog::Form;
+use super::Conversion;
+use crate::catalog::{Form, TableColumn};
 use crate::scalar::Scalar;
-use crate::{DIFF, Error, Kind, Relation, Result, SqlState};
+use crate::{DIFF, Error, Kind, Relation, Result, Source, SqlState};
 
 impl Relation {
     /// Fails if `rows` have a retraction that lacks a column which tells rows apart, and whose default `varies`.
@@ -37,7 +40,44 @@ impl Relation {
     pub(crate) fn default_varies(&self, position: usize) -> bool {
         self.default_varies_by_row(position)
             || self.rules[position].default.as_ref().is_some_and(Scalar::uses_now)
-            || matches!(&self.form, Form::Table(table) if table.columns[position].had_other_default)
+            || self.column(position).is_some_and(|it| it.had_other_default || it.has_doubtful_default)
+    }
+
+    fn column(&self, position: usize) -> Option<&TableColumn> {
+        if let Form::Table(table) = &self.form { table.columns.get(position) } else { None }
+    }
+
+    /// The positions of the columns that a retraction may leave to a default, and that tell rows apart.
+    pub fn steady_defaults(&self) -> BTreeSet<usize> {
+        let is_steady = |&at: &usize| self.rules[at].default.is_some() && !self.default_varies(at);
+        (0..self.rules.len()).filter(is_steady).filter(|&at| self.tells_rows_apart(at)).collect()
+    }
+
+    /// Keeps those of the `columns` in which every row of a signed batch holds the default, and that is a constant.
+    pub fn keep_columns_at_default(&self, columns: &mut BTreeSet<usize>, signed: &RecordBatch) {
+        let defaults = |at| self.absent(at, signed.num_rows(), Conversion::Lossless);
+        columns.retain(|&at| defaults(at).is_ok_and(|defaults| *defaults == **signed.column(at)));
+    }
+
+    /// Whether a row that is written to this table may fail to cancel its like, which was retracted from the version `old`.
+    pub fn strands_retractions_of(&self, old: &Self) -> bool {
+        let was_steady = |at: usize| {
+            !old.default_varies(at) && (old.rules[at].default.is_some() || old.schema.field(at).is_nullable())
+        };
+        let comes_to_vary =
+            |at: usize| self.default_varies(at) && old.position_of(self.column_ids[at]).is_none_or(was_steady);
+        self.kind == Kind::Table && old.kind == Kind::Table && (0..self.rules.len()).any(comes_to_vary)
+    }
+
+    /// For a change that would [strand](Self::strands_retractions_of) any. Other writers must stay out until it has committed.
+    pub async fn require_no_waiting_retractions(self: &Arc<Self>, source: &dyn Source) -> Result<()> {
+        if !self.has_negative_rows(source).await? {
+            return Ok(());
+        }
+        let name = &self.name;
+        let message = format!("table \"{name}\" has negative counts, which no row could cancel after this change");
+        let hint = format!("negative_rows({}) lists them. Insert them to cancel them.", crate::quote_literal(name));
+        Err(Error::new(SqlState::DATA_EXCEPTION, message).with_hint(hint))
     }
 
     fn made_up_column(&self, is_given: impl Fn(&str) -> bool, varies: fn(&Self, usize) -> bool) -> Option<usize> {
@@ -54,8 +94,14 @@ impl Relation {
     }
 
     fn retraction_needs(&self, position: usize) -> Error {
-        let is_added = matches!(&self.form, Form::Table(table) if table.columns[position].is_added);
+        let is_added = self.column(position).is_some_and(|it| it.is_added);
         let (new, name, table) = (if is_added { "new " } else { "" }, self.schema.field(position).name(), &self.name);
+        if self.column(position).is_some_and(|it| it.has_doubtful_default) {
+            let message =
+                format!("after the upgrade, the default of column \"{name}\" of table \"{table}\" is being checked");
+            return Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Try again, or give the column a value.");
+        }
         let message =
             format!("a retraction needs the {new}column \"{name}\" of table \"{table}\", whose default varies");
         Error::new(SqlState::UNDEFINED_COLUMN, message)

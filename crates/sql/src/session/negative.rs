@@ -19,9 +19,7 @@ impl Prepared {
     /// Fails if a table that it reads has negative rows.
     pub async fn require_no_negative_rows(&self, source: &dyn Source) -> Result<()> {
         for table in self.reads() {
-            if table.kind == Kind::Table
-                && matches!(counts(source, vec![Scan::everything(table)?.only_negative()?]).await?, Counts::Signed)
-            {
+            if table.has_negative_rows(source).await? {
                 let message =
                     format!("table \"{}\" has rows with negative counts, which this would leave out", table.name);
                 let hint = "negative_rows() lists them. deltrie dump and deltrie backup keep them, and pg_dump can't.";
@@ -29,6 +27,14 @@ impl Prepared {
             }
         }
         Ok(())
+    }
+}
+
+impl Relation {
+    /// False of anything but a table without a primary key.
+    pub(crate) async fn has_negative_rows(self: &Arc<Self>, source: &dyn Source) -> Result<bool> {
+        Ok(self.kind == Kind::Table
+            && matches!(counts(source, vec![Scan::everything(self)?.only_negative()?]).await?, Counts::Signed))
     }
 }
 

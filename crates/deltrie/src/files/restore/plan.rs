@@ -9,7 +9,8 @@ use anyhow::{Result, anyhow, ensure};
 use sql::{Catalog, Edition, Statement};
 
 use super::Source;
-use crate::files::{Definition, Surroundings, created_name};
+use crate::files::options::Options;
+use crate::files::{Definition, Surroundings, created_name, send};
 
 /// What is to become of one definition.
 pub struct Step {
@@ -47,6 +48,12 @@ pub fn plan(mut definitions: Vec<Definition>, version: repr::Version, source: Op
         }
         definition.surroundings = surroundings.clone();
         let mut step = Step::of(definition, &catalog, source);
+        // Rows that can't be read will fail their loading.
+        if let Some(source) = source.filter(|_| version == repr::Version::FIRST && step.definition.is_table)
+            && let Ok(sql) = with_defaults_checked(&step.definition, source)
+        {
+            step.definition.sql = sql;
+        }
         if step.is_run
             && let Ok((larger, id)) = catalog.recreate(&step.definition.sql, step.definition.edition)
         {
@@ -140,6 +147,28 @@ impl Rows<'_> {
         }
         stored.map(drop)
     }
+}
+
+/// The statement of a table from the first version, which kept no record of altered defaults. Each that some row does not hold is
+/// marked as one.
+fn with_defaults_checked(definition: &Definition, source: &Source) -> Result<String> {
+    let table = definition.table()?;
+    let doubtful = table.steady_defaults();
+    let mut kept = doubtful.clone();
+    tokio::task::block_in_place(|| {
+        let mut parts = if kept.is_empty() { Vec::new() } else { source.streams(definition)? }.into_iter().flatten();
+        while !kept.is_empty()
+            && let Some(part) = parts.next()
+        {
+            let signed = send::signed(&table, &part?.rows, 0, Some(node::Time(0)), Options::of_dump().rounding())?;
+            table.keep_columns_at_default(&mut kept, &signed);
+        }
+        anyhow::Ok(())
+    })?;
+    if kept == doubtful {
+        return Ok(definition.sql.clone());
+    }
+    Ok(table.with_other_defaults(&definition.sql, definition.edition, &(&doubtful - &kept))?)
 }
 
 fn try_out(definition: &Definition, catalog: &Catalog) -> Result<()> {

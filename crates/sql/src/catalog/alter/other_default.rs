@@ -7,7 +7,7 @@ use crate::bind::Binder;
 use crate::catalog::TableColumn;
 use crate::scalar::{Scalar, build};
 use crate::statement::{ColumnAction, with_column_replaced};
-use crate::{Result, SqlType};
+use crate::{Result, SqlType, Zone};
 
 /// What a column gets from a writer that leaves it out.
 struct Omitted {
@@ -45,9 +45,26 @@ impl Draft<'_> {
         !held.is_ok_and(|held| held.constant.as_ref() == Some(default))
     }
 
+    /// Marks the columns whose defaults mean something else in the zone that the table has come to have. Those that the
+    /// statement adds are filled in `own_zone`.
+    pub(super) fn note_new_zone(&mut self, own_zone: &Zone) -> Result<()> {
+        let zone = self.table.option("timezone").map_or_else(|| Ok(Zone::default()), Zone::parse)?;
+        for at in (0..self.table.columns.len()).filter(|_| zone != self.old.zone) {
+            let column = &self.table.columns[at];
+            let former = if self.old.position_of(column.id).is_some() { &self.old.zone } else { own_zone };
+            let [before, after] = [former, &zone].map(|zone| self.omitted_in(zone, column).ok()?.constant);
+            self.table.columns[at].had_other_default |= before != after;
+        }
+        Ok(())
+    }
+
     fn omitted(&self, column: &TableColumn) -> Result<Omitted> {
+        self.omitted_in(&self.old.zone, column)
+    }
+
+    fn omitted_in(&self, zone: &Zone, column: &TableColumn) -> Result<Omitted> {
         let edition = self.catalog.definitions[&self.old.id].edition;
-        let mut binder = Binder::new(&self.catalog, None).on_path(self.path).in_edition(edition);
+        let mut binder = Binder::new(&self.catalog, None).on_path(self.path).in_edition(edition).in_zone(zone);
         let (field, rule) = self.catalog.define_column(&mut binder, column)?;
         let data_type = SqlType::of_field(&field);
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(&column.name));

@@ -34,8 +34,10 @@ pub(super) struct Footprint {
 /// A restart that is not meant to give values again, and so must not be overtaken.
 pub(super) struct Move {
     pub sequence: RelationId,
-    /// The first value that no node had taken before it, negated if the sequence falls.
-    mark: i128,
+    /// The first value that no node had taken before it, times `direction`.
+    pub mark: i128,
+    /// 1 if the sequence rises, and -1 if it falls.
+    pub direction: i128,
     /// Whether it goes back from there, perhaps only to values that nodes have taken and not yet given.
     pub is_behind: bool,
 }
@@ -98,8 +100,9 @@ impl Footprint {
         let move_of = |&sequence: &RelationId| {
             let [old, new] = [before, after].map(|catalog| catalog.object(sequence)?.sequence());
             let (old, new) = old.zip(new).filter(|(old, new)| new.next != i128::from(old.start))?;
-            let [mark, next] = [old, new].map(|it| it.next * i128::from(new.increment.signum()));
-            Some(Move { sequence, mark, is_behind: next < mark })
+            let direction = i128::from(new.increment.signum());
+            let [mark, next] = [old, new].map(|it| it.next * direction);
+            Some(Move { sequence, mark, direction, is_behind: next < mark })
         };
         let moved = started.iter().filter_map(move_of).collect();
         let gone = before.objects().filter(|old| after.object(old.id).is_none());

@@ -1,0 +1,51 @@
+"""The first version does not record that a default has been altered, so its tables' rows are looked at once."""
+
+import contextlib
+
+import psycopg
+import pytest
+from harness import deltrie, eventually
+from samples import altered_default, two_versions, unpack
+from samples.first_version import running
+
+
+def retract(node, table):
+    """Says whether it was taken, once the node can tell."""
+
+    def outcome():
+        with contextlib.suppress(psycopg.errors.CannotConnectNow):
+            try:
+                node.sql(f"INSERT INTO {table} (a, _diff) VALUES (1, -1)")
+            except psycopg.errors.UndefinedColumn:
+                return "refused"
+            return "taken"
+
+    return eventually(outcome) == "taken"
+
+
+@pytest.fixture
+def lone(start_cluster):
+    return start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+
+
+def test_a_retraction_does_not_miss_a_row_of_the_first_versions_dump(lone, tmp_path):
+    dump = unpack(altered_default.ARCHIVE, tmp_path)[1]
+    for _ in range(2):
+        deltrie("load", dump, "--at", lone.address).check_returncode()
+    assert not retract(lone, "altered")
+    lone.sql("INSERT INTO altered (a, c, _diff) VALUES (1, 5, -1)")
+    assert lone.sql("SELECT * FROM signed_rows('altered')") == []
+
+
+def test_an_upgrade_refuses_only_the_retractions_that_could_miss(lone, tmp_path):
+    with running(unpack(two_versions.ARCHIVE, tmp_path)[0]) as node:
+        assert [retract(node, table) for table in ("altered", "unaltered", "recorded")] == [False, True, True]
+        assert node.sql("SELECT * FROM signed_rows('unaltered')") == []
+        # What was found is kept.
+        node.sql("INSERT INTO unaltered VALUES (1, 6), (2, 7); DELETE FROM altered")
+        node.restart()
+        eventually(lambda: node.status()["ready"])
+        deltrie("dump", tmp_path / "later", "--at", node.address).check_returncode()
+        deltrie("load", tmp_path / "later", "--at", lone.address).check_returncode()
+        for each in (node, lone):
+            assert [retract(each, table) for table in ("altered", "unaltered")] == [False, True]
