@@ -11,12 +11,15 @@ import collections
 import contextlib
 import json
 import secrets
+import sys
 import threading
+import traceback
 from typing import Any, Self
 
 import pyarrow as pa
 from pyarrow import flight
 
+from . import _exit
 from ._batches import as_batch
 from ._errors import Error, Superseded, Unavailable, translated
 from ._nodes import Nodes, encode
@@ -29,6 +32,7 @@ _EXIT_POLL_S = 0.1
 
 class Producer:
     """Made by `Cluster.producer`. Leaving a `with` block, or the program, waits until every batch is saved.
+    If one can't be at the program's end, the exit status is a failure.
 
     After an error it sends nothing more. Batches up to number `saved` have taken effect, and a new producer of the
     same name knows whether any later one has.
@@ -73,7 +77,7 @@ class Producer:
                 self._is_guarded = True
                 # Python starts no threads in an `atexit` handler.
                 with contextlib.suppress(RuntimeError):
-                    threading.Thread(target=self._guard_exit, name=self._sender.name, daemon=False).start()
+                    _exit.Guard(target=self._guard_exit, name=self._sender.name, daemon=False).start()
             return self.saved + len(self._unanswered)
 
     def flush(self) -> int | None:
@@ -113,13 +117,18 @@ class Producer:
             raise self._error
 
     def _guard_exit(self) -> None:
-        """Keeps the program from ending with batches unanswered, or with an error that nobody has heard of."""
+        """Keeps the program from ending with batches unanswered, or with success after an error that nobody has heard of."""
         with self._changed:
             while self._unanswered and not self._has_raised:
-                if not threading.main_thread().is_alive():
-                    self._raise_any_error()
+                if self._error and _exit.has_begun():
+                    break
                 self._changed.wait(_EXIT_POLL_S)
-            self._is_guarded = False
+            else:
+                self._is_guarded = False
+                return
+        print(f"{self._sender.name} has saved its batches only up to number {self.saved}:", file=sys.stderr)
+        traceback.print_exception(self._error)
+        _exit.fail()
 
     def _stop(self, cause: Error | None = None) -> None:
         with self._changed:

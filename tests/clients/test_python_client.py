@@ -138,6 +138,42 @@ def test_a_program_that_ends_without_flush_saves_its_batches_or_says_why_not(clu
     assert cluster[0].sql("SELECT * FROM t ORDER BY id") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("way", ["write()", "write(); exit(0)", "in_thread(write)", "exit(in_child(write))"])
+def test_a_batch_that_is_refused_at_the_programs_end_fails_the_program(cluster, tmp_path, way):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import atexit, multiprocessing, threading, pandas
+def write():
+    deltrie.connect('{cluster[0].address}').producer('t', name='refused at the end').send([dict(id='four')])
+def in_thread(work):
+    threading.Thread(target=work).start()
+def in_child(work):
+    child = multiprocessing.get_context('fork').Process(target=work)
+    child.start()
+    child.join()
+    return child.exitcode
+log = open('{tmp_path}/log', 'w')
+log.write('unflushed')
+atexit.register(print, 'cleaned up')
+{way}""")
+    assert done.returncode > 0 and "INVALID_ARGUMENT" in done.stderr
+    assert "cleaned up" in done.stdout and (tmp_path / "log").read_text() == "unflushed"
+
+
+def test_an_error_that_a_later_thread_handles_does_not_fail_the_program(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import contextlib, threading, time
+producer = deltrie.connect('{cluster[0].address}').producer('t', name='handled')
+producer.send([dict(id='four')])
+def handle():
+    time.sleep(1)
+    with contextlib.suppress(deltrie.Error):
+        producer.flush()
+threading.Thread(target=handle).start()""")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
 def test_a_user_without_a_password_does_not_become_the_administrator(cluster):
     with pytest.raises(deltrie.Error, match="^UNAUTHENTICATED"):
         connect(cluster, user="depot")
