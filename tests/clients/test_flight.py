@@ -162,6 +162,24 @@ def test_arrow_types_that_convert_without_loss_come_back_as_natural_twins(cluste
         producer.write(1, columns | {"ts": pa.array([1], pa.timestamp("ns"))})
 
 
+@pytest.mark.parametrize(
+    ("column", "fits", "does_not"),
+    [
+        ("DECIMAL(5, 2)[]", "{1.23}", ["{1.239}"]),
+        ("DATE[]", "{2024-01-01}", ['{"2024-01-01 10:00"}']),
+        ("DATE", dt.date(2024, 1, 1), pa.array([43_200_000]).view(pa.date64())),
+        ("BIGINT", 648, pa.array([1], pa.int8()).cast(pa.bool8())),
+    ],
+)
+def test_a_value_that_would_lose_a_part_or_its_meaning_is_refused(cluster, db, column, fits, does_not):
+    db.execute(f"CREATE TABLE t (a {column})")
+    with Producer(cluster[0], "t") as producer:
+        producer.write(1, {"a": [fits]})
+    with Producer(cluster[0], "t") as producer, expect_status("INVALID_ARGUMENT", '"a"'):
+        producer.write(1, {"a": does_not})
+    assert db.execute("SELECT a::text FROM t").fetchall() == [(str(fits),)]
+
+
 def test_a_long_answer_is_all_of_one_time(cluster, db):
     db.execute("CREATE TABLE t (a BIGINT NOT NULL)")
     with Producer(cluster[0], "t") as producer:

@@ -103,13 +103,19 @@ def test_a_date64_with_a_time_of_day_is_refused(db, ingest, encode):
         ingest("t", days(2**32 * 86_400_000), mode="append")
 
 
-def test_a_date64_parameter_deletes_no_row_of_the_next_day(cluster, db):
+@pytest.mark.parametrize("nest", [None, pa.list_(pa.date64())])
+def test_a_date64_parameter_with_a_time_of_day_is_refused(cluster, db, nest):
+    def delete(millis):
+        day = pa.array([millis], pa.int64()).view(pa.date64())
+        value = pa.ListArray.from_arrays([0, 1], day).cast(nest) if nest else day
+        cursor.executemany(f"DELETE FROM t WHERE day = {'ANY($1)' if nest else '$1'}", pa.table({"$1": value}))
+
     db.execute("CREATE TABLE t (day DATE); INSERT INTO t VALUES ('1969-12-30'), ('1969-12-31'), ('1970-01-01')")
-    noon = pa.array([-43_200_000], pa.int64()).view(pa.date64())
     address = f"grpc://{cluster[0].host}:{cluster[0].port + 1}"
     with adbc.connect(address, autocommit=True) as connection, connection.cursor() as cursor:
-        cursor.executemany("DELETE FROM t WHERE day = $1", pa.table({"$1": noon}))
-        cursor.executemany("DELETE FROM t WHERE day = ANY($1)", pa.table({"$1": pa.ListArray.from_arrays([0, 1], noon)}))
+        with pytest.raises(adbc.Error, match="time of day"):
+            delete(43_200_000)
+        delete(-86_400_000)
     assert db.execute("SELECT day::text FROM t ORDER BY 1").fetchall() == [("1969-12-30",), ("1970-01-01",)]
 
 

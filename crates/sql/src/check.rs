@@ -280,9 +280,15 @@ impl Relation {
             Conversion::Lossless if SqlType::of_field(source) == SqlType::Numeric && to.is_numeric() => {
                 Conversion::Exact { now: None, rounding: Rounding::Refused }
             }
+            // An array's text does not say how fine its items are.
+            Conversion::Lossless if to.item().is_some() && SqlType::of_field(source) == SqlType::Text => {
+                Conversion::Exact { now: None, rounding: Rounding::Refused }
+            }
             other => other,
         };
         let is_convertible = match conversion {
+            // Such a number stands for something else, as for a month of pandas.
+            Conversion::Lossless if from.is_numeric() && source.extension_type_name().is_some() => false,
             Conversion::Lossless => types::common(&from, to).is_some() || is_other_form(array.data_type(), to),
             Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
             Conversion::Exact { .. } => exact::is_convertible(source, array, to),
@@ -298,7 +304,7 @@ impl Relation {
         }
         let typed = |array: &ArrayRef| match conversion {
             Conversion::Lossless => losslessly(array, to),
-            Conversion::AsInsert { .. } => require_whole_microseconds(array).and_then(|()| convert(array, to)),
+            Conversion::AsInsert { .. } => require_storable_times(array).and_then(|()| convert(array, to)),
             Conversion::Exact { rounding, .. } => exact::exactly(array, to, rounding),
         };
         let attempt = |array: &ArrayRef| match (precision, conversion) {
@@ -324,8 +330,10 @@ impl Relation {
             }
             let value = if row < end { array_value_to_string(array, row).unwrap_or_default() } else { String::new() };
             let mut value = String::from_iter(value.chars().take(100));
-            if row < end && require_whole_microseconds(&array.slice(row, 1)).is_err() {
-                value.push_str(", which must be rounded to microseconds first");
+            if row < end
+                && let Err(Error { hint: Some(why), .. }) = require_storable_times(&array.slice(row, 1))
+            {
+                value = format!("{value}, {why}");
             } else if row < end
                 && let Err(Error { hint: Some(why), sqlstate: SqlState::DATA_EXCEPTION, .. }) =
                     attempt(&array.slice(row, 1))
@@ -351,8 +359,9 @@ pub(crate) fn diff_field() -> Field {
     Field::new(DIFF, DataType::Int64, false)
 }
 
-/// Refuses timestamps and intervals that are finer than any here. To cut them would make equal keys of different ones.
-pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
+/// Refuses dates, times and intervals that are finer than any here. To cut them would make equal keys of different ones.
+/// The hint goes on from the value.
+pub fn require_storable_times(array: &ArrayRef) -> Result<()> {
     let values = match array.data_type() {
         DataType::Dictionary(_, values) => values,
         DataType::RunEndEncoded(_, values) => values.data_type(),
@@ -361,6 +370,9 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
     let plain = || cast_with_options(array, values, &STRICT);
     let is_finer = |nanos: i64| nanos % 1000 != 0;
     let (what, has_fraction) = match values {
+        DataType::Date64 if !exact::are_whole_days(&plain()?) => {
+            return Err(Error::new(SqlState::DATA_EXCEPTION, "a date64 has a time of day").with_hint(exact::HAS_TIME));
+        }
         DataType::Timestamp(TimeUnit::Nanosecond, _) => {
             ("a timestamp", plain()?.as_primitive::<TimestampNanosecondType>().iter().flatten().any(is_finer))
         }
@@ -378,7 +390,8 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
         _ => return Ok(()),
     };
     if has_fraction {
-        return Err(Error::new(SqlState::DATETIME_OVERFLOW, format!("{what} has a fraction of a microsecond")));
+        let error = Error::new(SqlState::DATETIME_OVERFLOW, format!("{what} has a fraction of a microsecond"));
+        return Err(error.with_hint(exact::IS_TOO_FINE));
     }
     Ok(())
 }

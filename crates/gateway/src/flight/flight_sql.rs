@@ -247,12 +247,13 @@ fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
     let mut values = Vec::new();
     for column in batch.columns() {
         let value = ScalarValue::try_from_array(column, row)?;
-        sql::require_whole_microseconds(&match &value {
+        sql::require_storable_times(&match &value {
             _ if value.is_null() => column.slice(row, 0),
             ScalarValue::List(list) => list.value(0),
             ScalarValue::LargeList(list) => list.value(0),
             _ => column.slice(row, 1),
-        })?;
+        })
+        .map_err(|error| Error { hint: Some("Round it first.".into()), ..error })?;
         values.push(value);
     }
     Ok(values)

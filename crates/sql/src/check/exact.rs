@@ -13,7 +13,7 @@ use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Date32Type, Date64Type, Field, Float32Type, Float64Type};
 use repr::{JSON_EXTENSION, SqlType, UUID_EXTENSION};
 
-use super::require_whole_microseconds;
+use super::require_storable_times;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{MICROS_PER_DAY, STRICT, convert, interval};
 use crate::{Error, Result, SqlState, types};
@@ -56,12 +56,11 @@ pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &SqlType) -> 
 pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let from = array.data_type();
     match from {
-        DataType::Date64 => require(are_whole_days(array), HAS_TIME)?,
         DataType::Dictionary(_, values) => return exactly(&cast_with_options(array, values, &STRICT)?, to, rounding),
         DataType::RunEndEncoded(_, values) => {
             return exactly(&cast_with_options(array, values.data_type(), &STRICT)?, to, rounding);
         }
-        _ => require_whole_microseconds(array)?,
+        _ => require_storable_times(array)?,
     }
     match (from, to) {
         _ if SqlType::of(from) == *to => Ok(array.clone()),
@@ -80,10 +79,10 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
 
 /// How the refusal of a number with too many digits ends.
 pub const WOULD_ROUND: &str = "which would have to be rounded";
-const HAS_TIME: &str = "whose time of day would be lost";
+pub(super) const HAS_TIME: &str = "whose time of day would be lost";
 const HAS_ZONE: &str = "whose time zone would be lost, as it is not UTC";
 const HAS_MORE_THAN_TIME: &str = "whose date or time zone would be lost";
-const IS_TOO_FINE: &str = "which must be rounded to microseconds first";
+pub(super) const IS_TOO_FINE: &str = "which must be rounded to microseconds first";
 const HAS_ODD_FRACTION: &str = "which must be rounded to microseconds first, and its years to months";
 /// How the refusal of a date such as 01/02/2024 ends.
 pub const IS_AMBIGUOUS: &str = "which is ambiguous, as a date that does not start with its year";
@@ -95,7 +94,7 @@ fn require(is_exact: bool, why_not: &str) -> Result<()> {
     }
 }
 
-fn are_whole_days(dates: &ArrayRef) -> bool {
+pub(super) fn are_whole_days(dates: &ArrayRef) -> bool {
     dates.as_primitive::<Date64Type>().iter().flatten().all(|millis| millis % (MICROS_PER_DAY / 1000) == 0)
 }
 
