@@ -6,7 +6,7 @@
 
 **Cause:** Every refusal of a number had that hint.
 
-**Fix:** For a used number, the hint says that it has taken effect. The batch is still refused: to recognise it would take the table as it was, for each of the last 1,024 batches. A different batch still passes for a duplicate once in two billion, as the hashes are part of the stored format.
+**Fix:** For a used number, the hint says that it has taken effect. The batch is still refused: to recognise it would take the table as it was, for each of the last 1,024 batches. A different batch still passed for a duplicate once in two billion, until [the hashes were widened](../821-how-wide-is-a-batchs-hash.md).
 
 A batch that was sent again after a swap of tables was refused too, which stopped the client libraries. It is now also compared as a batch of each table that has had the name since the producer's `names_at`. The first try forgot those that were dropped, as a model that tested it from outside showed. The last 100 names of such tables are now logged.
 

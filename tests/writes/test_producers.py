@@ -36,6 +36,34 @@ def test_what_lies_under_a_null_is_no_part_of_a_batch(cluster, db):
     assert [send(cluster[0], "hidden", 1, delete(hidden))["duplicate"] for hidden in (1, 5)] == [False, True]
 
 
+def test_a_batch_that_shares_32_bits_of_its_hash_with_the_first_is_no_duplicate(cluster, db):
+    db.execute("CREATE TABLE t (a BIGINT)")
+    send(cluster[0], "collides", 1, {"a": [0]})
+    # To add a CRC's polynomial to a value does not change that CRC. This is CRC-32C's.
+    with expect_status("FAILED_PRECONDITION", "expected number 2"):
+        send(cluster[0], "collides", 1, {"a": [0x105EC76F1]})
+
+
+@pytest.mark.parametrize(
+    ("column", "kind", "first", "other"),
+    [
+        ("TIMESTAMP", pa.timestamp("ns"), 1000, 1001),
+        ("TIME", pa.time64("ns"), 1000, 1001),
+        ("INTERVAL", pa.duration("ns"), 1000, 1001),
+        ("DATE", pa.date64(), 0, 43_200_000),
+    ],
+    ids=str,
+)
+def test_every_part_of_a_value_tells_a_batch_from_the_first(cluster, db, column, kind, first, other):
+    def batch(value):
+        return {"a": pa.array([value]).view(kind)}
+
+    db.execute(f"CREATE TABLE t (a {column})")
+    assert [send(cluster[0], column, 1, batch(first))["duplicate"] for _ in range(2)] == [False, True]
+    with expect_status("FAILED_PRECONDITION", "expected number 2"):
+        send(cluster[0], column, 1, batch(other))
+
+
 def test_a_dropped_producer_loses_its_stream_and_starts_again_from_one(cluster, db):
     db.execute("CREATE TABLE t (a BIGINT)")
     with Producer(cluster[1], "t", "Depot-17") as producer:

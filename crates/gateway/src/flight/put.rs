@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
-use node::{Ack, Receipt, SentHash, Time};
+use node::{Ack, Receipt, Time};
 use serde::Deserialize;
 use serde_json::json;
 use session::access::Caller;
@@ -224,12 +224,14 @@ async fn queue(
         let growth_bytes = decoding_bytes.max(conversion_bytes).unwrap_or(0);
         input.reserve_for_conversion(growth_bytes).await?;
         let work_bytes = batch_bytes + growth_bytes;
-        let as_sent = decoding_bytes.map(|_| node::in_place(work_bytes, || SentHash::of(table.lineage, &batch)));
+        let as_sent =
+            decoding_bytes.map(|_| node::in_place(work_bytes, || producer.hash_of(seq, table.lineage, &batch)));
         if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
             return Ok(duplicate);
         }
         if as_sent.is_some() && !producer.expects(seq) {
-            let resent = |old| producer.resent(seq, &table, node::in_place(work_bytes, || SentHash::of(old, &batch)));
+            let resent =
+                |old| producer.resent(seq, &table, node::in_place(work_bytes, || producer.hash_of(seq, old, &batch)));
             if let Some(duplicate) = target.earlier_tables(&node.known_catalog()).into_iter().find_map(resent) {
                 return Ok(duplicate);
             }

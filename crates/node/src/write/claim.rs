@@ -176,7 +176,11 @@ mod tests {
             size_bytes: 0,
             logged_bytes: 0,
             is_small: true,
-            author: Author::Producer { claim: claim.clone(), batch: Some((1, 7)), forgets: Vec::new() },
+            author: Author::Producer {
+                claim: claim.clone(),
+                batch: Some((1, crate::write::saved::Hashes::lone(7))),
+                forgets: Vec::new(),
+            },
             permission: Arc::new(|_| Ok(())),
             began: Instant::now(),
             unanswered: None,

@@ -1,13 +1,15 @@
-//! A hash of a batch's rows, by which a resent batch is told from another with the same number.
+//! The hashes of a batch's rows, by which a resent batch is told from another with the same number.
 //!
-//! It has two halves, and a batch is the same if either is. Both depend on the table's lineage, so a batch of a dropped table
-//! never passes for one of a new table with that name. Hashes are saved, so this is part of the stored format.
+//! There are two, of 64 bits each, and a batch is the same if either is. Both depend on the table's lineage, so a batch of a
+//! dropped table never passes for one of a new table with that name. Hashes are saved, so this is part of the stored format.
 //!
 //! Neither depends on how Arrow holds the values: encodings, offsets, padding, or what lies under a NULL.
 //!
-//! - The lower half is of the values as the table took them. It changes with the table's columns, types and defaults.
-//! - The upper half is of the names and values as they were sent, and so outlasts any `ALTER TABLE`. Widths and units don't count
+//! - One is of the values as the table took them. It changes with the table's columns, types and defaults.
+//! - The other is of the names and values as they were sent, and so outlasts any `ALTER TABLE`. Widths and units don't count
 //!   in it, but kinds do: a number is not its text.
+//!
+//! A *narrow* record, which earlier releases wrote, has 32 bits of each in one number.
 //!
 //! They are CRCs, which processors compute as fast as they read. They guard a producer only against its own mistakes, so
 //! they need not withstand an adversary.
@@ -18,23 +20,26 @@ use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use crc_fast::{CrcAlgorithm, Digest};
 use repr::RelationId;
 
+use super::saved::{Hashes, RESTORING_HASH, UNKNOWN_HASH};
+
 /// Values are widened so many at a time, which keeps them in the cache. It is part of the format.
 const SLICE_ROWS: usize = 4096;
 
-/// The upper half.
+/// The hash of a batch as it was sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct SentHash(u32);
+pub struct SentHash(u64);
 
 impl SentHash {
     /// For a batch that was made in this process.
-    pub(super) const NONE: Self = Self(u32::MAX);
+    pub(super) const NONE: Self = Self(u64::MAX);
 
     /// A column with this key in its field's metadata does not count. `deltrie load` so marks those that it fills in itself.
     pub const LEFT_OUT: &str = "deltrie:filled";
 
-    /// It may allocate [`sql::decoding_bytes`].
-    pub fn of(lineage: repr::RelationId, batch: &RecordBatch) -> Self {
-        let mut hasher = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    /// In the form of the record `first` that it will be compared with, if any.
+    pub(super) fn of(lineage: RelationId, batch: &RecordBatch, first: Option<Hashes>) -> Self {
+        let is_narrow = first.is_some_and(|first| first.sent.is_none());
+        let mut hasher = Digest::new(if is_narrow { CrcAlgorithm::Crc32Iscsi } else { CrcAlgorithm::Crc64Nvme });
         hasher.update([lineage.0, batch.num_rows() as u64].map(u64::to_le_bytes).as_flattened());
         let columns = batch.schema_ref().fields().iter().zip(batch.columns());
         let counted = columns.filter(|(field, _)| !field.metadata().contains_key(Self::LEFT_OUT));
@@ -45,16 +50,16 @@ impl SentHash {
             hasher.update(format!("{name:?}").as_bytes());
             hash_sent(&mut hasher, column);
         }
-        Self(hasher.finalize() as u32)
+        Self(hasher.finalize())
     }
 
-    /// The whole hash, given the `lower` half.
-    pub(super) fn above(self, lower: u32) -> u64 {
-        u64::from(self.0) << u32::BITS | u64::from(lower)
+    /// What is saved of a batch whose [`hash`] is `taken`.
+    pub(super) fn with(self, taken: u64) -> Hashes {
+        Hashes { taken, sent: Some(self.0) }
     }
 
-    pub(super) fn is_part_of(self, hash: u64) -> bool {
-        self.above(hash as u32) == hash
+    pub(super) fn is_in(self, first: Hashes) -> bool {
+        first != UNKNOWN_HASH && first.sent.unwrap_or(first.taken >> u32::BITS) == self.0
     }
 }
 
@@ -93,6 +98,8 @@ fn plain_slices(column: &ArrayRef) -> impl Iterator<Item = ArrayRef> {
         _ => column.clone(),
     };
     let to = match column.data_type() {
+        // The cast would drop what tells such a value from another.
+        finer if sql::require_storable_times(&column).is_err() => finer.clone(),
         kind if kind.is_integer() => DataType::Int64,
         kind if kind.is_floating() => DataType::Float64,
         DataType::LargeUtf8 | DataType::Utf8View => DataType::Utf8,
@@ -122,8 +129,8 @@ fn hash_nulls(hasher: &mut Digest, column: &ArrayRef) -> ArrayRef {
     arrow::compute::filter(column, &present).expect("the mask is the column's own")
 }
 
-/// The lower half, of a signed batch whose columns already have their table's types.
-pub fn hash(table: RelationId, signed: &RecordBatch) -> u32 {
+/// Of a signed batch whose columns already have their table's types.
+pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
     let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
     hasher.update(&table.0.to_le_bytes());
     hasher.update(&(signed.num_rows() as u64).to_le_bytes());
@@ -131,16 +138,19 @@ pub fn hash(table: RelationId, signed: &RecordBatch) -> u32 {
         let values = hash_nulls(&mut hasher, column);
         hash_values(&mut hasher, &values);
     }
-    hasher.finalize() as u32
+    // The least numbers are those of marks.
+    hasher.finalize().max(RESTORING_HASH.taken + 1)
 }
 
-/// Whether `signed` had the hash `earlier` before the last few columns were added to `table`.
-pub fn had_fewer_columns(table: &sql::Relation, signed: &RecordBatch, earlier: u32) -> bool {
+/// Whether `table` took the batch `first` as `signed`, whose [`hash`] is `taken`, or did before its last few columns were added.
+pub fn was_taken_as(first: Hashes, table: &sql::Relation, signed: &RecordBatch, taken: u64) -> bool {
     const MAX_ADDED: usize = 16;
+    let kept_bits = if first.sent.is_some() { u64::MAX } else { u32::MAX.into() };
+    let is_first = |hash: u64| first != UNKNOWN_HASH && (hash ^ first.taken) & kept_bits == 0;
     let width = signed.num_columns() - 1;
     let first_columns = |kept: usize| signed.project(&Vec::from_iter((0..kept).chain([width]))).ok();
     let mut narrower = (1..width).rev().take(MAX_ADDED).filter_map(first_columns);
-    table.id != table.lineage && narrower.any(|rows| hash(table.lineage, &rows) == earlier)
+    is_first(taken) || table.id != table.lineage && narrower.any(|rows| is_first(hash(table.lineage, &rows)))
 }
 
 /// Hashes a column that has no NULLs.
@@ -165,7 +175,7 @@ fn hash_strings(hasher: &mut Digest, offsets: &[i32], bytes: &[u8]) {
     hasher.update(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
 }
 
-/// A table takes no other types.
+/// A table takes no other types, so a batch that has one differs from every saved batch by that type's name.
 fn fixed_width_bytes(data: &ArrayData) -> &[u8] {
     let Some(width) = data.data_type().primitive_width() else { return &[] };
     &data.buffers()[0][data.offset() * width..][..data.len() * width]

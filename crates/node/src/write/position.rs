@@ -16,7 +16,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use super::broadcasts::Purpose;
 use super::claim::Claim;
 use super::queued::Author;
-use super::saved::{RESTORING_HASH, Saved, UNKNOWN_HASH};
+use super::saved::{Hashes, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Ingest, Permission, StagedWrite, parts_of};
 use crate::errors::{restore_unfinished, unavailable};
 
@@ -56,7 +56,7 @@ impl PositionWriter {
 
     /// The last position that is known to have committed, and when it did.
     pub fn committed(&self) -> Option<(Position, Time)> {
-        self.committed.map(|saved| (Position { offset: saved.seq, fingerprint: saved.hash }, saved.time))
+        self.committed.map(|saved| (Position { offset: saved.seq, fingerprint: saved.hash.taken }, saved.time))
     }
 
     /// Queues signed batches, which may be none. It waits only while the cluster is busy.
@@ -141,10 +141,10 @@ impl PositionWriter {
         if last.is_some_and(|last| last >= position.offset) {
             return Err(Error::internal(format!("a source's position went from {last:?} to {}", position.offset)));
         }
-        if position.fingerprint == RESTORING_HASH {
+        if position.fingerprint == RESTORING_HASH.taken {
             position.fingerprint = 0;
         }
-        let batch = Some((position.offset, position.fingerprint));
+        let batch = Some((position.offset, Hashes::lone(position.fingerprint)));
         Ok((
             position,
             Author::Producer { claim: self.claim.clone(), batch, forgets: std::mem::take(&mut self.unreplaced) },
@@ -159,7 +159,7 @@ impl PositionWriter {
     }
 
     fn note_commit(&mut self, position: Position, time: Time) {
-        self.committed = Some(Saved { seq: position.offset, time, hash: position.fingerprint });
+        self.committed = Some(Saved { seq: position.offset, time, hash: Hashes::lone(position.fingerprint) });
         self.unreplaced.extend(self.committed);
     }
 }

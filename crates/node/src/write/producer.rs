@@ -22,7 +22,7 @@ use super::cadence::Cadence;
 use super::claim::OwnClaim;
 use super::content::SentHash;
 use super::queued::Author;
-use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
+use super::saved::{Hashes, REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::Node;
 use crate::core::in_place;
@@ -45,7 +45,7 @@ pub struct Ack {
 
 /// A batch that is saved, or on its way.
 struct Sent {
-    hash: u64,
+    hash: Hashes,
     time: Shared<BoxFuture<'static, Result<Time>>>,
 }
 
@@ -120,9 +120,14 @@ impl Producer {
         self.send_filled(seq, table, signed, None, &[], SentHash::NONE).await
     }
 
+    /// The hash of batch number `seq` as it came, for a table of this `lineage`. It may allocate [`sql::decoding_bytes`].
+    pub fn hash_of(&self, seq: u64, lineage: repr::RelationId, batch: &RecordBatch) -> SentHash {
+        SentHash::of(lineage, batch, self.sent(seq).map(|first| first.hash))
+    }
+
     /// The receipt of number `seq`, if that was saved and came just as it has now. It need not fit the table any longer.
     pub fn resent(&self, seq: u64, table: &Arc<Relation>, as_sent: SentHash) -> Option<Receipt> {
-        let first = self.sent(seq).filter(|first| as_sent.is_part_of(first.hash))?;
+        let first = self.sent(seq).filter(|first| as_sent.is_in(first.hash))?;
         Some(self.duplicate(seq, first, table.clone()))
     }
 
@@ -139,15 +144,13 @@ impl Producer {
         let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
         let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
-            return match self.sent(seq).filter(|first| {
-                first.hash as u32 == hash || content::had_fewer_columns(table, &given, first.hash as u32)
-            }) {
+            return match self.sent(seq).filter(|first| content::was_taken_as(first.hash, table, &given, hash)) {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };
         }
         drop(given);
-        let hash = as_sent.above(hash);
+        let hash = as_sent.with(hash);
         self.claim.check()?;
         let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
             Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),
@@ -196,7 +199,7 @@ impl Producer {
         node: &Node,
         rows: &(Arc<Relation>, RecordBatch),
         sent: &Option<sql::ColumnNames>,
-        batch: (u64, u64),
+        batch: (u64, Hashes),
         forgets: Option<Saved>,
     ) -> Result<Option<Time>> {
         // The table's claim would hold back an earlier batch that is still queued.
@@ -245,7 +248,7 @@ impl Producer {
     }
 
     /// The stream must not be used afterwards.
-    async fn change_record(&self, batch: Option<(u64, u64)>, forgets: Vec<Saved>) -> Result<()> {
+    async fn change_record(&self, batch: Option<(u64, Hashes)>, forgets: Vec<Saved>) -> Result<()> {
         let author = Author::Producer { claim: self.claim.clone(), batch, forgets };
         match self.ingest.submit(Vec::new(), author, self.permission.clone()).await?.await {
             Ok(Err(error)) if error.sqlstate == crate::UNAVAILABLE => Err(outcome_unknown(error)),

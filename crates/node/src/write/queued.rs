@@ -18,7 +18,7 @@ use super::claim::Claim;
 use super::lock_set::LockSet;
 use super::locks::{Locks, Ticket};
 use super::replaced::Replaced;
-use super::saved::Saved;
+use super::saved::{Hashes, Saved};
 
 /// How long a write waits for all its keys and tables to be free at once, before it keeps new locks off them. Most locks
 /// are gone sooner, and then the write has held nobody up.
@@ -32,7 +32,7 @@ pub enum Author {
     Producer {
         claim: Arc<Claim>,
         /// The number and hash that go into the producer's record. Dropping or trimming a producer has none.
-        batch: Option<(u64, u64)>,
+        batch: Option<(u64, Hashes)>,
         /// The batches that leave its record.
         forgets: Vec<Saved>,
     },

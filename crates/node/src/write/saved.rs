@@ -1,7 +1,7 @@
 //! The record of each producer's last saved batches.
 //!
 //! It is a table like any other, keyed by the producer's name. A batch's row commits in the batch's own tick and is
-//! kept on the same copies, so the record and the data can never disagree.
+//! kept on the same copies, so the record and the data can never disagree. A batch's second hash is a second row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,16 +17,32 @@ pub const TABLE: ArrangementId = ArrangementId(1);
 /// How many of a producer's batches are remembered, and how many it may have unanswered.
 pub const REMEMBERED: usize = 1024;
 /// Of a batch that was restored from a dump.
-pub const UNKNOWN_HASH: u64 = 0;
+pub const UNKNOWN_HASH: Hashes = Hashes::lone(0);
 /// Of a row that is no batch, but a mark with the producer's last number. A restore has yet to bring the rows up to that
 /// number, so the producer must not go on, or it would skip them.
-pub const RESTORING_HASH: u64 = 1;
+pub const RESTORING_HASH: Hashes = Hashes::lone(1);
+/// Stands for the time in the row that has a batch's [`Hashes::sent`].
+const SECOND_ROW: Time = Time(u64::MAX);
+
+/// See [`super::content`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hashes {
+    pub taken: u64,
+    /// Marks, sources' positions and narrow records have none.
+    pub sent: Option<u64>,
+}
+
+impl Hashes {
+    pub const fn lone(taken: u64) -> Self {
+        Self { taken, sent: None }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
     pub seq: u64,
     pub time: Time,
-    pub hash: u64,
+    pub hash: Hashes,
 }
 
 impl Saved {
@@ -52,12 +68,17 @@ pub fn add_to(plan: &mut Plan) {
 }
 
 /// Signed rows of this table.
-pub fn input(changes: &[(&str, Saved, i64)]) -> Input {
+pub fn input<'a>(changes: &[(&'a str, Saved, i64)]) -> Input {
+    let rows = |&(producer, saved, diff): &(&'a str, Saved, i64)| {
+        let second = saved.hash.sent.map(|sent| Saved { time: SECOND_ROW, hash: Hashes::lone(sent), ..saved });
+        [saved].into_iter().chain(second).map(move |row| (producer, row, diff))
+    };
+    let changes = Vec::from_iter(changes.iter().flat_map(rows));
     let numbers = |of: fn(&Saved) -> u64| -> ArrayRef {
         Arc::new(UInt64Array::from_iter_values(changes.iter().map(|(_, saved, _)| of(saved))))
     };
     let producers: ArrayRef = Arc::new(StringArray::from_iter_values(changes.iter().map(|(producer, ..)| producer)));
-    let columns = vec![producers, numbers(|s| s.seq), numbers(|s| s.time.0), numbers(|s| s.hash)];
+    let columns = vec![producers, numbers(|s| s.seq), numbers(|s| s.time.0), numbers(|s| s.hash.taken)];
     let diffs = Vec::from_iter(changes.iter().map(|(.., diff)| *diff));
     Input {
         table: TABLE,
@@ -79,12 +100,20 @@ pub fn key_hash(producer: &str) -> u64 {
 
 /// A producer's saved batches as of `time`, in order, and then its mark if it has one.
 pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
-    let mut saved = Vec::new();
+    let (mut saved, mut sent) = (Vec::<Saved>::new(), BTreeMap::new());
     for updates in table.probe(&key(producer), 1, Read::contents(time))? {
         let updates = updates?;
         let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
         let rows = 0..updates.len();
-        saved.extend(rows.map(|row| Saved { seq: number(1, row), time: Time(number(2, row)), hash: number(3, row) }));
+        for (seq, time, hash) in rows.map(|row| (number(1, row), Time(number(2, row)), number(3, row))) {
+            match time {
+                SECOND_ROW => _ = sent.insert(seq, hash),
+                _ => saved.push(Saved { seq, time, hash: Hashes::lone(hash) }),
+            }
+        }
+    }
+    for batch in saved.iter_mut().filter(|saved| !saved.is_mark()) {
+        batch.hash.sent = sent.remove(&batch.seq);
     }
     saved.sort_by_key(|saved| (saved.seq, saved.is_mark()));
     Ok(saved)
@@ -108,9 +137,12 @@ pub fn summarize(table: &Reader, time: Time) -> trace::Result<BTreeMap<String, S
         let [seqs, times, hashes] =
             [1, 2, 3].map(|column| updates.columns[column].as_primitive::<UInt64Type>().values());
         for (producer, ((&seq, &saved_at), &hash)) in producers.zip(seqs.iter().zip(times).zip(hashes)) {
+            if saved_at == SECOND_ROW.0 {
+                continue;
+            }
             let record = records.entry(producer.to_owned()).or_default();
-            record.batches += usize::from(hash != RESTORING_HASH);
-            record.is_being_restored |= hash == RESTORING_HASH;
+            record.batches += usize::from(hash != RESTORING_HASH.taken);
+            record.is_being_restored |= hash == RESTORING_HASH.taken;
             record.last_seq = record.last_seq.max(seq);
             record.last_time = record.last_time.max(Time(saved_at));
         }
