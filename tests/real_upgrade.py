@@ -75,15 +75,6 @@ def roll(cluster, upstream, made):
         load.result()
 
 
-def load_by_both(node, old_program, path):
-    """The old command does not double what the new one has loaded, since an upgrade can go back."""
-    node.sql("CREATE TABLE loaded (n INT)")
-    path.write_text("n\n1\n2\n3\n")
-    for program in (BINARY, old_program):
-        subprocess.run([program, "load", path, "--table", "loaded", "--at", node.address], capture_output=True, check=False)
-        assert node.sql("SELECT count(*) FROM loaded") == [(3,)]
-
-
 def upgrade(folder, old_program, seed):
     """How many views there were, and the queries of those that are wrong."""
     made = scenario.make(seed, 60)
@@ -92,7 +83,6 @@ def upgrade(folder, old_program, seed):
     try:
         with Upstream() as upstream:
             assert cluster[0].status()["version"] == 1
-            load_by_both(cluster[0], old_program, Path(folder, "loaded.csv"))
             connect_both_ways(cluster[0], upstream)
             with closing(engines.connect(cluster[0])) as db:
                 for statement in [CREATE_MOOD, *(sql for table in made.tables for sql in table.definitions())]:

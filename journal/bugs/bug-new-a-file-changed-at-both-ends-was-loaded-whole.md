@@ -11,3 +11,5 @@
 **Test:** `test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label` in `tests/loading/test_loading_again.py`. The next shows that files with few different rows still load.
 
 **Cost:** Up to eight more producers for each file, and a hash of every value in its first million rows. Overlapping exports need a label. A file that was sorted anew took [another fix](bug-new-a-file-that-was-sorted-anew-was-doubled.md).
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

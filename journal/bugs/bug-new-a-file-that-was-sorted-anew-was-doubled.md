@@ -17,3 +17,5 @@ Two holes were closed later: [a dropped column](bug-new-a-file-was-doubled-after
 **Test:** `test_a_file_with_most_rows_of_a_loaded_one_in_any_order_needs_a_label` and the next three in `tests/loading/test_loading_again.py`, and those in `crates/deltrie/src/files/identity/sketch.rs`.
 
 **Cost:** Up to 16 more producers for each file, and a hash of every value, also past the first million rows. For five million rows of four columns, on a busy machine, the command took 2.2, 2.9 and 2.3 s of CPU, against 2.2, 2.2 and 1.7. A day's file needs a label if most of its rows equal an earlier day's in every column. A file that has kept under about three rows in five, and no run of 12, is new: nothing tells it from such a day's.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

@@ -15,3 +15,5 @@ That still doubled a file which had both lost a column and changed in another, s
 **Test:** `test_a_file_that_was_sorted_anew_is_known_after_a_column_was_dropped` and the next four in `tests/loading/test_loading_again.py`.
 
 **Cost:** About twenty more producers for each file, and one for each of up to 64 columns. After such a change, the same values in other columns need a label, as does a narrower file that only pairs them otherwise. A file with a lead is read once more and costs a scan, and a user who may not read the table must give it a label. So must one whose rows are mostly there from several other files. A file in which every column has changed, and none has rare values, is new.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

@@ -11,3 +11,5 @@
 **Test:** `tests/real_upgrade.py`. CI does not run that, as it needs the released program.
 
 **Cost:** a4d8d79 can't finish such a load. Later files of that table are checked as after a load of that release, by a scan.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

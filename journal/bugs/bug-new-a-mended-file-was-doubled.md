@@ -11,3 +11,5 @@
 **Test:** `test_a_file_that_was_sorted_and_renamed_after_a_malformed_row_needs_a_label` and the next in `tests/loading/test_loading_again.py`.
 
 **Cost:** 35 producers for such a file. While its load is unfinished, another file that draws from the same few rows can need a label.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

@@ -11,3 +11,5 @@
 **Test:** `test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded` in `tests/loading/test_loading_again.py`.
 
 **Cost:** A file whose NULLs or documents have since been changed in the table is no longer found by this search, as with any other value.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

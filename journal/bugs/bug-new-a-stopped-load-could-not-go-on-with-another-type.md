@@ -13,3 +13,5 @@ A load that was killed records no stop, and the number of its batches does not g
 **Test:** `test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type` and the next in `tests/loading/test_loading_again.py`, and `tests/loading/test_killed_loads.py`.
 
 **Cost:** The rows that are in are read once more at a stop, and once more by the next run. Each definition that is loaded into takes a producer for every seven bytes. A killed load is still refused, with advice, if a4d8d79 began it, if a type that it used has been dropped, or if its definition is over 112 KiB.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

@@ -11,3 +11,5 @@
 **Test:** `test_the_same_rows_in_another_format_are_not_doubled` in `tests/loading/test_loading_again.py`.
 
 **Cost:** None. No release has kept likenesses.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

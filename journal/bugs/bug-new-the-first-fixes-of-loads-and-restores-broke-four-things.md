@@ -11,3 +11,5 @@
 **Test:** The last three of `tests/loading/test_loading_again.py`, and the first of `tests/backups/test_restore_runs.py`.
 
 **Cost:** The rights on what is created after a restore has ended must be granted by hand. If such a later run is itself interrupted, the next one does restore the rights.
+
+**Since replaced:** A load is known by [its label and its checksum](../820-how-does-a-load-know-a-file-again.md). The samples and the stops described here went, with their tests. 7f0a0307 has them.

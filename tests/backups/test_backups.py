@@ -100,7 +100,7 @@ def test_a_cluster_of_another_size_gets_every_definition_row_and_number(start_cl
         assert new.sql(odd) == old.sql(odd) and len(new.sql(odd)) == 2
         assert new.sql("SELECT x, n::text FROM prices WHERE n = 2.5") == [(1, "2.50")]
         assert new.sql("SELECT * FROM total") == [(43,)]
-    assert "loaded before" in refusal("load", tmp_path / "more.csv", new, "--table", "older")
+    assert "Added nothing" in run("load", tmp_path / "more.csv", new, "--table", "older").stdout
     with Producer(new, "older", "feed") as producer:
         assert producer.last_saved()["seq"] == 2
         assert not producer.write(3, {"id": pa.array([3], pa.int32()), "note": ["fed"]})["duplicate"]

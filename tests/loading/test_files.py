@@ -286,11 +286,10 @@ def test_a_file_that_another_program_has_corrected_doubles_nothing(t):
     assert "row 40001" in t.refusal(path)
     frame = pandas.read_csv(path)
     frame[::-1].to_csv(path)
-    assert "would be doubled" in t.refusal(path)
-    frame[["note", "price", "id"]].to_csv(path, sep=";")
     t.load(path)
+    frame[["note", "price", "id"]].to_csv(path, sep=";")
+    assert "--label" in t.refusal(path)
     assert t.node.sql("SELECT count(*), count(DISTINCT id) FROM t") == [(40_001, 40_001)]
-    t.load(t.file("t.csv", "id\n-1\n"))
 
 
 def test_a_parquet_page_with_a_wrong_checksum_is_refused(t):

@@ -54,3 +54,16 @@ def test_another_file_does_not_go_on_with_a_killed_load(cluster, db, tmp_path):
     (tmp_path / "a.csv").write_text("n\n1\n" + "2\n" * 1_000_000)
     assert "--label" in deltrie(*words).stderr
     assert db.execute("SELECT DISTINCT n FROM t").fetchall() == [(1,)]
+
+
+def test_a_file_that_was_partly_in_a_dump_is_refused_after_its_restore(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    words = ["load", tmp_path / "a.csv", "--table", "t", "--at", cluster[0].address]
+    (tmp_path / "a.csv").write_text("n\n" + "1\n" * 20_000_000)
+    kill_and_alter(db, words, "ADD m INT")
+    deltrie("dump", tmp_path / "dump", "--at", cluster[0].address).check_returncode()
+    db.execute("DROP TABLE t")
+    deltrie("load", tmp_path / "dump", "--at", cluster[0].address).check_returncode()
+    restored = count(db)
+    assert "came in with a restore" in deltrie(*words).stderr
+    assert count(db) == restored

@@ -140,8 +140,8 @@ def test_a_load_stops_at_a_bad_row_and_goes_on_once_that_is_corrected(cluster, t
     node.sql("CREATE TABLE t (n INTEGER)")
     path = write_numbers(tmp_path / "t.csv", [*numbers[:70_000], "seventy", *numbers[70_001:]])
     message = refusal(node, "load", path, "--table", "t")
-    assert "65,536 rows are in" in message and "row 70001 holds seventy" in message
-    assert "after 65,536 that were loaded before" in run(node, "load", write_numbers(path, numbers), "--table", "t")
+    assert "loaded nothing" in message and "row 70001 holds seventy" in message
+    assert "Loaded 100,000 rows" in run(node, "load", write_numbers(path, numbers), "--table", "t")
     assert node.sql("SELECT count(*), sum(n) FROM t") == [(len(numbers), sum(numbers))]
 
 
@@ -153,7 +153,7 @@ def test_a_file_is_loaded_once_unless_it_has_a_new_label_or_the_table_is_new(clu
             run(node, "load", path, "--table", "t", "--label", label)
             assert node.sql("SELECT count(*) FROM t") == [(40_000 * times,)]
     for length in (35_000, 45_000, 32_768):
-        assert "went on differently" in refusal(node, "load", write_numbers(path, range(length)), "--table", "t")
+        assert "was used for other bytes" in refusal(node, "load", write_numbers(path, range(length)), "--table", "t")
     assert node.sql("SELECT count(*) FROM t") == [(80_000,)]
 
 
@@ -162,8 +162,8 @@ def test_another_file_with_the_same_name_and_ends_is_not_taken_for_loaded(cluste
     node.sql("CREATE TABLE t (n INTEGER)")
     run(node, "load", write_numbers(path, numbers), "--table", "t")
     numbers[1] = -1
-    assert "went on differently" in refusal(node, "load", write_numbers(path, [*numbers, *numbers]), "--table", "t")
-    assert "went on differently" in refusal(node, "load", write_numbers(path, numbers), "--table", "t")
+    assert "was used for other bytes" in refusal(node, "load", write_numbers(path, [*numbers, *numbers]), "--table", "t")
+    assert "was used for other bytes" in refusal(node, "load", write_numbers(path, numbers), "--table", "t")
     assert node.sql("SELECT count(*), min(n) FROM t") == [(100_000, 0)]
 
 
@@ -178,7 +178,7 @@ def test_neither_a_longer_file_nor_a_restore_over_the_dumped_tables_doubles_rows
     node, path = cluster[0], tmp_path / "t.csv"
     node.sql("CREATE TABLE t (n INTEGER)")
     run(node, "load", write_numbers(path, range(2)), "--table", "t")
-    assert "went on differently" in refusal(node, "load", write_numbers(path, range(3)), "--table", "t")
+    assert "was used for other bytes" in refusal(node, "load", write_numbers(path, range(3)), "--table", "t")
     run(node, "dump", tmp_path / "dump")
     assert "already has rows" in refusal(node, "load", tmp_path / "dump")
     assert node.sql("SELECT count(*) FROM t") == [(2,)]

@@ -222,9 +222,10 @@ def test_a_file_is_not_taken_for_loaded_once_its_table_is_emptied_or_its_early_r
     load(run)
     load(run)
     numbers[1] = -1
-    assert "went on differently" in load(refusal)
+    assert "was used for other bytes" in load(refusal)
     assert node.sql("SELECT count(*), min(n) FROM t") == [(2100, 0)]
     node.sql("TRUNCATE t")
+    numbers[1] = 1
     assert "has been emptied since" in load(refusal)
 
 
@@ -250,7 +251,7 @@ def test_a_load_says_that_the_rows_which_it_passes_over_may_be_gone(cluster, tmp
     assert "deleted since" not in deltrie(*arguments).stderr
     node.sql(f"TRUNCATE t{since}")
     again = deltrie(*arguments)
-    assert again.returncode == 0 and "not added again, even if they were deleted since" in again.stderr, again.stderr
+    assert again.returncode == 0 and "not added twice, even if they were deleted since" in again.stderr, again.stderr
 
 
 def test_a_dump_that_spells_out_its_rows_and_has_no_checksums_still_restores(cluster, tmp_path):
@@ -352,6 +353,21 @@ def test_a_restore_brings_back_each_producers_last_number(start_cluster, tmp_pat
     assert stored(new, "t") == stored(old, "t") | {"[0]": len(last_numbers)}
 
 
+def test_a_restore_is_refused_while_a_producer_would_skip_the_batches_that_it_undoes(start_cluster, tmp_path):
+    node = start_cluster(nodes=1, flags=["--copies", 1])[0]
+    node.sql("CREATE TABLE t (n BIGINT)")
+    with Producer(node, "t", "ahead") as producer:
+        producer.write(1, {"n": [1]})
+        run(node, "dump", tmp_path / "dump")
+        producer.write(2, {"n": [2]})
+    node.sql("DROP TABLE t")
+    node.sql(refusal(node, "load", tmp_path / "dump").split("First run ")[1])
+    run(node, "load", tmp_path / "dump")
+    with Producer(node, "t", "ahead") as producer:
+        producer.write(2, {"n": [2]})
+    assert node.sql("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
 def test_a_restore_is_refused_while_a_producer_is_behind_the_dump(cluster, tmp_path):
     node, name = cluster[0], "behind the dump"
     node.sql("CREATE TABLE t (n BIGINT)")
@@ -373,13 +389,15 @@ def test_a_restore_is_refused_while_a_producer_is_behind_the_dump(cluster, tmp_p
 def test_a_file_that_was_loaded_before_a_dump_is_not_doubled_after_its_restore(cluster, tmp_path, columns):
     node, path = cluster[0], tmp_path / "monday.csv"
     path.write_text("n\n1\n")
+    (tmp_path / "other.csv").write_text("n\n2\n")
     node.sql(f"CREATE TABLE t ({columns}); CREATE TABLE other ({columns})")
     run(node, "load", path, "--table", "t")
     for dump in ("first", "second"):
         run(node, "dump", tmp_path / dump)
         node.sql("DROP TABLE t, other")
         run(node, "load", tmp_path / dump)
-        assert "came in with a restore" in refusal(node, "load", path, "--table", "t")
+        assert "Added nothing" in deltrie("load", path, "--table", "t", "--at", node.address).stdout
+        assert "other bytes" in refusal(node, "load", tmp_path / "other.csv", "--table", "t", "--label", "monday.csv")
     run(node, "load", path, "--table", "other")
     assert node.sql("SELECT n FROM t") == node.sql("SELECT n FROM other") == [(1,)]
 

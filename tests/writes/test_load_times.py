@@ -1,12 +1,13 @@
 """Retractions that lack a column with `DEFAULT now()`: they find the rows of their own write, or are refused."""
 
 import concurrent.futures
+import subprocess
 
 import adbc_driver_flightsql.dbapi
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import deltrie
+from harness import BINARY, deltrie
 
 ROWS = 500_000
 
@@ -123,15 +124,14 @@ def test_a_check_counts_a_files_rows_from_one(db, refusal_of, good):
 
 @pytest.mark.parametrize(("added", "is_refused"), [("TIMESTAMPTZ DEFAULT now()", True), ("INT DEFAULT 5", False)])
 def test_a_file_cannot_retract_a_row_that_has_got_a_time_since_its_load_stopped(cluster, db, tmp_path, added, is_refused):
-    def load(*last):
-        path = tmp_path / "changes.csv"
-        path.write_text("\n".join(["parcel,_diff", *(f"{parcel},1" for parcel in range(50_000)), *last]))
-        return deltrie("load", path, "--table", "t", "--at", cluster[0].address)
-
     db.execute("CREATE TABLE t (parcel INT, loaded TIMESTAMPTZ DEFAULT now())")
-    assert "rows are in" in load("oops,1").stderr
+    path = tmp_path / "changes.csv"
+    path.write_text("parcel,_diff\n0,1\n" + "1,1\n" * 5_000_000 + "0,-1\n")
+    words = ["load", path, "--table", "t", "--at", cluster[0].address]
+    with subprocess.Popen([BINARY, *words]) as run:
+        while run.poll() is None and not db.execute("SELECT 1 FROM signed_rows('t')").fetchall():
+            pass
+        run.kill()
     db.execute(f"ALTER TABLE t ADD later {added}")
-    assert ("a retraction needs" in load("0,-1").stderr) == is_refused
-    if is_refused:
-        load("49999,-1").check_returncode()
-    assert db.execute("SELECT _diff, count(*) FROM signed_rows('t') GROUP BY 1").fetchall() == [(1, 49_999)]
+    assert ("a retraction needs" in deltrie(*words).stderr) == is_refused
+    assert db.execute("SELECT _diff FROM signed_rows('t') WHERE parcel = 0").fetchall() == [(1,)] * is_refused

@@ -1,28 +1,28 @@
 //! `deltrie load`: files into a table, or a dump into a cluster. Running it again finishes it, and doubles nothing.
 //!
-//! `identity` gives each file's load a name. See `send` for what that name is good for.
+//! `identity` names each file's load, `check` finds its bad rows, and `cuts` says where a load that was interrupted goes on.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::{Cluster, OutOfSequence};
 use connectors::format::position_of;
 use node::Time;
 
+use super::check::check;
+use super::cuts::Cuts;
 use super::fit::Fitter;
 use super::folders;
-use super::identity::{File, FirstRow, Likenesses, Loads};
+use super::identity::earlier::Earlier;
+use super::identity::{self, File, Labels};
 use super::options::Options;
 use super::refills::Refills;
-use super::send::{self, Conversion, Tally, send, stopped};
+use super::send::{self, Changed, Conversion, Tally, send, stopped};
 use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore, time};
-use crate::output::remark;
+use crate::output::{remark, say};
 use crate::remote::Remote;
-
-/// The rows of a file, beside the first, that are looked for in its table to tell whether an earlier release loaded it.
-const PROBED_ROWS: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,7 +35,7 @@ pub struct Arguments {
     /// [default: what each file's name says]
     #[arg(long, value_enum, requires = "table")]
     format: Option<Format>,
-    /// A file is loaded once. To load it again on purpose, give a label that it has not been loaded with
+    /// Names the load. The same bytes under it add nothing, and others are refused [default: each file's name]
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
     #[command(flatten)]
@@ -66,18 +66,28 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     let table = known.iter().find(|it| it.name == name && it.noun.is_none());
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
-    let (mut loads, files) =
-        Loads::of(&cluster, version, table, &label, &options, folders::inputs(&paths, format)?).await?;
+    let files = identity::files(folders::inputs(&paths, format)?, Some(&*label).filter(|it| !it.is_empty()), &options)?;
+    let mut labels = Labels::of(cluster.client(0), table, &files).await?;
+    let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files).await;
+    let earlier = earlier.context("cannot list the loads of earlier releases")?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
     let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
-    for file in files {
+    if emptied.is_some() {
+        labels.release().await?;
+    }
+    let mut run = Run { cluster: &cluster, definition: table, options: &options, labels, earlier, emptied };
+    let mut has_repeat = false;
+    for file in &files {
         let path = file.input.path.display();
-        let tally = load(&cluster, table, &file, &options, &mut loads, emptied).await;
-        let tally = tally.with_context(|| format!("cannot load {path}"))?;
-        report_loaded(&tally, path, &name);
-        if tally.before > 0 {
-            remark!("Those are not added again, even if they were deleted since. A new --label loads the whole file.");
+        let tally = run.load(file).await.with_context(|| format!("cannot load {path}"))?;
+        has_repeat |= tally.is_none_or(|tally| tally.before > 0);
+        match tally {
+            Some(tally) => report_loaded(&tally, path, &name),
+            None => say!("Added nothing to {name}, as {path} was loaded before"),
         }
+    }
+    if has_repeat {
+        remark!("Rows are not added twice, even if they were deleted since. {AGAIN}");
     }
     Ok(())
 }
@@ -88,102 +98,137 @@ async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
     Ok(is_empty(cluster, table).await?.then_some(time))
 }
 
-/// `emptied` is a time at which the table was empty, before this run's other files filled it.
-async fn load(
-    cluster: &Cluster,
-    definition: &Definition,
-    file: &File,
-    options: &Options,
-    loads: &mut Loads<'_>,
+const AGAIN: &str = "To load a file again, name it with a --label that it has not had, such as --label again";
+
+struct Run<'a> {
+    cluster: &'a Cluster,
+    definition: &'a Definition,
+    options: &'a Options,
+    labels: Labels<'a>,
+    earlier: Earlier<'a>,
+    /// A time at which the table was empty, before this run's files filled it.
     emptied: Option<u64>,
-) -> Result<Tally> {
-    let (table, input) = (definition.table()?, &file.input);
-    let open = |options| read::parts(&input.path, input.format, &input.partitions, &table, options);
-    // Finishing a load whose rows are gone would report success for them.
-    let require_rows = async |loaded_at: u64| {
-        let advice = "To load all of it again, give it a --label, and leave out the files that are in";
+}
+
+impl Run<'_> {
+    /// None if all of the file had been loaded.
+    async fn load(&mut self, file: &File) -> Result<Option<Tally>> {
+        if let Some(loaded_at) = self.labels.finished_at(file).await? {
+            return self.require_rows(file, loaded_at).await.map(|()| None);
+        }
+        if let Some(loaded_at) = self.earlier.finished_at(file).await? {
+            self.labels.claim(file).await?;
+            return self.require_rows(file, loaded_at).await.map(|()| None);
+        }
+        let taken =
+            || may_double(file, format!("the label {} was used for other bytes or options", quoted(&file.label)));
+        ensure!(!self.labels.is_taken(file), taken());
+
+        let (client, input, options) = (&mut self.cluster.client(0), &file.input, self.options);
+        let (table, mut load) = (self.definition.table()?, file.load_name(self.definition));
+        // In this order, since a load's cuts are stored before its first batch.
+        let (batches, mut cuts) = (send::saved_batches(client, &load).await?, Cuts::read(client, &load).await?);
+        ensure!(batches == 0 || cuts.is_some(), may_double(file, "a part of it came in with a restore"));
+        let before = cuts.iter().flat_map(Cuts::batches).take(batches as usize).sum();
+        let sent = Tally { before, batches, ..Tally::default() };
+        self.require_rows_of(file, &load).await?;
+
+        let now = Time(current_time(client).await?);
+        let Some((first, own_cuts)) = check(input, &table, options, now, sent.before).map_err(stopped)? else {
+            file.require_unchanged()?;
+            if batches > 0 {
+                self.labels.finish(file).await?;
+            }
+            return Ok((batches == 0).then_some(sent));
+        };
+        let mut is_earlier = false;
+        if cuts.is_none()
+            && let found = self.earlier.load_of(file, &first, self.emptied.is_some()).await
+            && let Some(earlier) = found.map_err(|why| may_double(file, format!("{why:#}")))?
+        {
+            self.require_rows_of(file, &earlier).await?;
+            (load, is_earlier) = (earlier, true);
+        }
+        let outdated = time::outdated_rows(client, &load, &table, &first.given, sent).await?;
+        let needs_one_time =
+            time::has_retractions(input, &table, options, &first.given, now, outdated).map_err(stopped)?;
+        file.require_unchanged().map_err(stopped)?;
+        // A file that goes on with an earlier release's load may yet prove to differ from it.
+        if !is_earlier && cuts.is_none() {
+            ensure!(self.labels.claim(file).await?, taken());
+            cuts = Some(own_cuts.store(client, &load).await?);
+        }
+
+        let options = Options { is_quiet: true, ..options.clone() };
+        let parts = read::without_first(
+            sent.before,
+            read::parts(&input.path, input.format, &input.partitions, &table, &options)?,
+        );
+        let parts = Fitter::new(&input.path, &table, &options, input.partitions.clone()).fit_all(parts);
+        let now = time::of_load(self.cluster, &load, &table, needs_one_time).await?;
+        let conversion = Conversion {
+            table: &table,
+            given: Some(&first.given),
+            now,
+            rounding: options.rounding(),
+            cuts: cuts.as_ref(),
+        };
+        let tally = match send(self.cluster, &load, self.definition, parts, conversion, sent).await {
+            Err(error) if is_earlier && error.is::<Changed>() => bail!(may_double(
+                file,
+                "a file with this name and first row was loaded before, and went on differently or can't be compared"
+            )),
+            Err(error) if error.is::<OutOfSequence>() => bail!("another run has loaded more of it. Run this again"),
+            outcome => outcome?,
+        };
+        file.require_unchanged().context("its rows are in, but may be of two versions of it")?;
+        self.labels.claim(file).await?;
+        self.labels.finish(file).await?;
+        Ok((tally.now > 0).then_some(tally))
+    }
+
+    async fn require_rows_of(&self, file: &File, load: &str) -> Result<()> {
+        match self.cluster.client(0).last_batch(&send::first_producer(load)).await? {
+            Some((_, loaded_at)) => self.require_rows(file, loaded_at).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if the rows that were loaded at that time are known to be gone, since to go on would report success for them.
+    async fn require_rows(&self, File { input, .. }: &File, loaded_at: u64) -> Result<()> {
+        let table = self.definition.table()?;
         // The file itself may have removed them.
-        let retracts = || matches!(open(options).map(|mut parts| parts.next()), Ok(Some(Ok(it))) if retracts(&it.rows));
-        if (emptied >= Some(loaded_at) || is_empty(cluster, &table.name).await?) && !retracts() {
-            bail!("it was loaded before, but \"{}\" has been emptied since. {advice}", table.name);
+        let retracts = || {
+            let parts = read::parts(&input.path, input.format, &input.partitions, &table, self.options);
+            matches!(parts.map(|mut parts| parts.next()), Ok(Some(Ok(it))) if retracts(&it.rows))
+        };
+        if (self.emptied >= Some(loaded_at) || is_empty(self.cluster, &table.name).await?) && !retracts() {
+            bail!(
+                "it was loaded before, so this added nothing, but \"{}\" has been emptied since. {AGAIN}",
+                table.name
+            );
         }
         ensure!(
-            !Refills::of(&mut cluster.client(0), definition).await?.any_after(loaded_at),
-            "it was loaded before \"{}\" was emptied for a restore, which may not have brought it back. {advice}",
+            !Refills::of(&mut self.cluster.client(0), self.definition).await?.any_after(loaded_at),
+            "it was loaded before \"{}\" was emptied for a restore, which may not have brought it back. {AGAIN}",
             table.name
         );
         Ok(())
-    };
-    if let Some((rows, loaded_at)) = loads.finished(file).await? {
-        require_rows(loaded_at).await?;
-        return Ok(Tally { before: rows.context(send::CHANGED)?, ..Tally::default() });
     }
-    let mut parts = open(options)?;
-    let mut fitter = Fitter::new(&input.path, &table, options, input.partitions.clone());
-    let Some(first) = parts.next().transpose().map_err(stopped)? else { return Ok(Tally::default()) };
-    let spelled = first.rows.slice(0, 1);
-    let first = fitter.fit(first).map_err(stopped)?;
-    let (mut now, rounding) = (Time(0), options.rounding());
-    if table.has_default_of_now() || loads.can_go_back() {
-        now = Time(current_time(&mut cluster.client(0)).await?);
-        // A run that can load nothing must neither settle the load's time, nor bar the last release.
-        send::signed(&table, &first.rows, 0, Some(now), rounding).map_err(stopped)?;
-    }
-    let signed_at = |row, time| send::signed(&table, &first.rows.slice(row, 1), 0, Some(time), rounding);
-    // Earlier releases named a load by its first row at time 0, which a `CHECK` may refuse.
-    let signed_row = |row| signed_at(row, Time(0)).or_else(|_| signed_at(row, now));
-    let given = Vec::from_iter(first.rows.schema_ref().fields().iter().map(|field| field.name().clone()));
-    let (signed, again) = (signed_row(0).map_err(stopped)?, signed_row(0).map_err(stopped)?);
-    let followers = PROBED_ROWS.into_iter().filter(|row| *row < first.rows.num_rows()).flat_map(signed_row).collect();
-    let mut key = table.layout.iter().flat_map(|layout| &layout.key);
-    let gives_key =
-        table.kind == sql::Kind::UpsertTable && key.all(|&column| given.contains(table.schema.field(column).name()));
-    let first_row = FirstRow { spelled, is_partly_random: signed != again, signed, given, followers, gives_key };
-    let load = loads.load_of(file, &first_row).await?;
-    let mut has_stopped = loads.stopped(input).await?;
-    if let Some(loaded_at) = loads.began_at(&load.name).await? {
-        require_rows(loaded_at).await?;
-    } else if has_stopped.is_set() && !is_empty(cluster, &table.name).await? {
-        bail!(
-            "a load of a file with this name stopped half way, and this one has another first row. If it is that \
-             file, its first rows would be doubled. To load all of it even so, give it a --label"
-        );
-    }
-    let likenesses = match gives_key {
-        true => Likenesses::default(),
-        false => Likenesses::of(input, &table, options, loads.label, loads.fragments(input).await?)?,
-    };
-    loads.begin(file, &first_row, &load, likenesses, emptied).await?;
-    let sent = loads.sent_before_stop(file, &load).await?;
-    let sent = loads.sent_before_alter(cluster, file, &first_row, &load, sent).await?;
-    let outdated = time::outdated_rows(&mut cluster.client(0), &load.name, &table, &first_row.given, sent).await?;
-    let needs_one_time =
-        time::has_retractions(input, &table, options, &first_row.given, now, outdated).map_err(stopped)?;
-    loads.bar_last_release(file, &first_row, &load).await?;
-    let parts = read::without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
-    let now = time::of_load(cluster, &load.name, &table, needs_one_time).await?;
-    let conversion = Conversion { table: &table, given: Some(&first_row.given), now, rounding, last_batch: None };
-    let outcome = send(cluster, &load.name, definition, parts, conversion, sent).await;
-    match &outcome {
-        Ok(tally) => {
-            has_stopped.set(&mut cluster.client(0), false).await?;
-            loads.finish(file, &load, tally.before + tally.now).await?;
-        }
-        Err(error)
-            if let Some(stop) = error.downcast_ref::<send::Stopped>()
-                && loads.began_at(&load.name).await?.is_some() =>
-        {
-            loads.note_stop(file, &first_row, &load, stop.sent).await?;
-            has_stopped.set(&mut cluster.client(0), true).await?;
-        }
-        Err(error) if file.load.is_some() && error.is::<OutOfSequence>() => bail!(
-            "some of it is in, but can't be compared with it, as \"{}\" has been altered or another version of the file \
-             has been loaded since. Delete its rows, and then give it a --label",
-            table.name
-        ),
-        Err(_) => {}
-    }
-    outcome
+}
+
+/// Refuses a file whose rows may be in the table.
+fn may_double(file: &File, why: impl std::fmt::Display) -> anyhow::Error {
+    anyhow!(
+        "{why}, so this added nothing. If its rows are new, or once you have deleted those that are in, load this file \
+         alone with --label {}",
+        quoted(&file.unique_label())
+    )
+}
+
+/// As a shell takes it.
+fn quoted(word: &str) -> String {
+    shlex::try_quote(word).map_or_else(|_| word.to_owned(), String::from)
 }
 
 pub(super) fn retracts(rows: &RecordBatch) -> bool {

@@ -4,6 +4,8 @@
 //! The manifest is written last, so a folder that has one is whole. Nothing in it depends on the size of the cluster.
 
 pub mod backup;
+mod check;
+mod cuts;
 mod digest;
 pub mod dump;
 mod exact;
@@ -114,9 +116,9 @@ struct Definition {
     /// In a dump, the identities of the files that had been loaded into a table, wholly or in part.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     loaded: Vec<String>,
-    /// In a dump, the marks that hold those files' sketches, with their numbers.
+    /// In a dump, the marks that hold those files' labels, with their numbers.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    sketches: BTreeMap<String, u64>,
+    labels: BTreeMap<String, u64>,
     /// Set if `sql` would not make the same thing again. A restore then does not run it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unproved: Option<::backup::Unproved>,
@@ -215,7 +217,7 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
             edition,
             files: Vec::new(),
             loaded: Vec::new(),
-            sketches: BTreeMap::new(),
+            labels: BTreeMap::new(),
             unproved: None,
         })
     };
@@ -257,8 +259,9 @@ fn separate_loads(producers: &mut BTreeMap<String, u64>, relations: &mut [Defini
     for relation in relations {
         let prefix = relation.load_name("");
         let own = loads.iter().filter_map(|(load, number)| Some((load.strip_prefix(&prefix)?.to_owned(), *number)));
-        let (sketches, loaded): (BTreeMap<_, _>, _) = own.partition(|(mark, _)| mark.starts_with(identity::SKETCH));
-        (relation.sketches, relation.loaded) = (sketches, loaded.into_keys().collect());
+        let own = own.filter(|(mark, _)| !mark.starts_with(identity::earlier::SKETCH));
+        let (labels, loaded): (BTreeMap<_, _>, _) = own.partition(|(mark, _)| mark.starts_with(identity::LABEL));
+        (relation.labels, relation.loaded) = (labels, loaded.into_keys().collect());
     }
     producers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
 }

@@ -178,7 +178,9 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         bail!(has_foreign_rows(table, source));
     }
     // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
-    check_numbers(&numbers, &found).context(PRODUCERS_FAILED)?;
+    // With no other table to have gone to, a producer's later batches are lost unless it sends them again.
+    let may_be_ahead = was_read_back || has_other_tables;
+    check_numbers(&numbers, &found, may_be_ahead).context(PRODUCERS_FAILED)?;
     for (name, dumped) in &numbers {
         if let Some((last, _)) = found.get(name).filter(|(last, _)| last > dumped) {
             let name = spelled(name);

@@ -1,7 +1,8 @@
 //! Sends rows to a table so that sending them again adds only what is missing.
 //!
 //! The rows go as the numbered batches of a series of producers. A node remembers every batch of each, so the cluster
-//! itself knows how far a load came. A later run sends them all again, and is refused at the first that differs.
+//! itself knows how far a load came. A later run that has the load's [cuts](super::cuts) goes on from there. Any other sends
+//! them all again, and is refused at the first that differs.
 
 use std::collections::VecDeque;
 use std::fmt::Display;
@@ -9,12 +10,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
 use indicatif::{HumanCount, ProgressBar};
 use sql::{Relation, Rounding};
 use tokio::sync::mpsc;
 
+use super::cuts::Cuts;
 use super::digest::Digest;
 use super::load::retracts;
 use super::read::{Part, Parts};
@@ -22,14 +25,15 @@ use super::{Definition, counted, exact, progress_bar};
 use crate::output::remark;
 
 /// A progress bar has this many steps.
-const STEPS: u64 = 10_000;
+pub const STEPS: u64 = 10_000;
 /// A node remembers a producer's last 1,024 batches, and can compare no others.
 const MAX_PRODUCER_BATCHES: u64 = 1_000;
 /// Well under what a node accepts, so that even a small one has room for it.
-const MAX_BATCH_BYTES: usize = 16 << 20;
+pub const MAX_BATCH_BYTES: usize = 16 << 20;
 
-pub const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently, \
-     or came in with a restore and can't be compared. To load all of this one as well, give it a --label";
+#[derive(Debug, thiserror::Error)]
+#[error("an earlier run has loaded other rows in the place of these")]
+pub struct Changed;
 
 /// What has been sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,8 +102,8 @@ pub struct Conversion<'a> {
     /// For a `DEFAULT now()`.
     pub now: Option<node::Time>,
     pub rounding: Rounding,
-    /// If given, the rest of the file is left.
-    pub last_batch: Option<u64>,
+    /// Without them, each part of the file is a batch.
+    pub cuts: Option<&'a Cuts>,
 }
 
 /// Sends `parts` under the name `load`, after the batches that `tally` has counted.
@@ -108,7 +112,7 @@ pub async fn send(
     load: &str,
     definition: &Definition,
     parts: Parts,
-    Conversion { table, given, now, rounding, last_batch }: Conversion<'_>,
+    Conversion { table, given, now, rounding, cuts }: Conversion<'_>,
     tally: Tally,
 ) -> Result<Tally> {
     let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
@@ -118,7 +122,7 @@ pub async fn send(
         table: table.clone(),
         now,
         rounding,
-        last_batch,
+        batch_rows: cuts.map(|cuts| cuts.batches().collect()),
         converted: VecDeque::new(),
         tally,
     };
@@ -137,7 +141,7 @@ pub async fn send(
 }
 
 /// The same parts, of which a thread reads the next while the last is converted.
-fn read_ahead(parts: Parts) -> Parts {
+pub fn read_ahead(parts: Parts) -> Parts {
     let (output, input) = std::sync::mpsc::sync_channel(0);
     let reader = std::thread::spawn(move || {
         for part in parts {
@@ -172,12 +176,12 @@ async fn send_batches(
         let (output, input) = mpsc::channel(2);
         let feeding = tokio::task::spawn_blocking(move || batches.feed(saved, &output).map(|sent| (batches, sent)));
         match producer.only_to(oid).run(input).await {
-            Err(error) if error.is::<OutOfSequence>() => Err(error.context(CHANGED)),
+            Err(error) if error.is::<OutOfSequence>() => Err(error.context(Changed)),
             outcome => outcome,
         }?;
         let sent;
         (batches, sent) = feeding.await??;
-        ensure!(sent >= saved, CHANGED);
+        ensure!(sent >= saved, Changed);
         if sent < MAX_PRODUCER_BATCHES {
             break;
         }
@@ -192,8 +196,9 @@ struct Batches {
     /// For a `DEFAULT now()`.
     now: Option<node::Time>,
     rounding: Rounding,
-    last_batch: Option<u64>,
-    /// What is left of the last part.
+    /// Of each batch of the load, if that is settled.
+    batch_rows: Option<Vec<u64>>,
+    /// What is left of the last parts.
     converted: VecDeque<Part>,
     tally: Tally,
 }
@@ -202,7 +207,7 @@ impl Batches {
     /// Passes on one producer's batches, of which the first `saved` are in already. Says how many there were.
     fn feed(&mut self, saved: u64, output: &mpsc::Sender<(RecordBatch, (f64, u64))>) -> Result<u64> {
         let mut sent = self.tally.batches % MAX_PRODUCER_BATCHES;
-        while sent < MAX_PRODUCER_BATCHES && self.last_batch != Some(self.tally.batches) {
+        while sent < MAX_PRODUCER_BATCHES {
             let done = self.tally.before + self.tally.now;
             let Some(Part { rows, share }) = self.next(done).map_err(|error| stopped_after(error, self.tally))? else {
                 break;
@@ -220,6 +225,26 @@ impl Batches {
     }
 
     fn next(&mut self, rows_before: u64) -> Result<Option<Part>> {
+        let Some(batch_rows) = &self.batch_rows else { return self.next_piece(rows_before) };
+        let wanted = batch_rows.get(self.tally.batches as usize).map_or(0, |rows| *rows as usize);
+        let (mut pieces, mut held) = (Vec::new(), 0);
+        while let Some(Part { rows, share }) = self.next_piece(rows_before + held as u64)? {
+            ensure!(wanted > 0, "it has more rows than when it was checked");
+            let taken = rows.num_rows().min(wanted - held);
+            if taken < rows.num_rows() {
+                self.converted.push_front(Part { rows: rows.slice(taken, rows.num_rows() - taken), share });
+            }
+            pieces.push(rows.slice(0, taken));
+            held += taken;
+            if held == wanted {
+                return Ok(Some(Part { rows: concat_batches(rows.schema_ref(), &pieces)?, share }));
+            }
+        }
+        ensure!(wanted == 0, "it has fewer rows than when it was checked");
+        Ok(None)
+    }
+
+    fn next_piece(&mut self, rows_before: u64) -> Result<Option<Part>> {
         if self.converted.is_empty()
             && let Some(Part { rows, share }) = self.parts.next().transpose()?
         {
@@ -266,11 +291,8 @@ pub fn signed(
 
 /// A load has stopped at a fault in its file.
 #[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-pub struct Stopped {
-    message: String,
-    pub sent: Tally,
-}
+#[error("{0}")]
+pub struct Stopped(String);
 
 /// For a load that has stopped before its first row.
 pub fn stopped(error: anyhow::Error) -> anyhow::Error {
@@ -283,11 +305,11 @@ fn stopped_after(error: anyhow::Error, sent: Tally) -> anyhow::Error {
         0 => format!("{error:#}. This run loaded nothing of it"),
         rows => format!("{error:#}. The first {} rows are in; correct the rest, and run this again", HumanCount(rows)),
     };
-    anyhow!(Stopped { message, sent })
+    anyhow!(Stopped(message))
 }
 
 /// One row is never too large, since a table takes none that a batch could not hold.
-fn cut_to_size(rows: RecordBatch) -> Vec<RecordBatch> {
+pub fn cut_to_size(rows: RecordBatch) -> Vec<RecordBatch> {
     let half = rows.num_rows() / 2;
     if half == 0 || super::size_bytes(&rows) <= MAX_BATCH_BYTES {
         return vec![rows];

@@ -145,7 +145,7 @@ pub(super) fn definition(relation: &backup::Relation) -> Definition {
         edition: relation.edition,
         files: Vec::new(),
         loaded: Vec::new(),
-        sketches: BTreeMap::new(),
+        labels: BTreeMap::new(),
         unproved: relation.unproved.clone(),
     }
 }

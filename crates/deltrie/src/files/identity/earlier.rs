@@ -1,224 +1,170 @@
-//! Finds the loads of earlier releases, which clusters, dumps and backups remember for ever.
+//! Finds the loads from before there were labels, which clusters, dumps and backups remember for ever.
 //!
-//! Each is named by a hash of its file's name, its label and its first row. Formats 1 and 2 took that row as they read it
-//! from the file. Format 3 took it as the table then held it, with its defaults, and added a count of alike files.
+//! Each is named by a hash of its file's name, its `--label` and its first row. The last release of that kind also marked
+//! each file by its name and checksum. A load that is found goes on under its name, where the cluster compares every batch.
+//! The hashes here are stored formats.
 
-use std::collections::HashSet;
-use std::io::Read;
-use std::path::Path;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
+use anyhow::{Result, bail, ensure};
+use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::DataType;
 use bytes::BytesMut;
-use gateway::text::{Column, Dialect, Reader};
-use sql::{SqlType, quote_identifier, quote_literal};
-use xxhash_rust::xxh3::xxh3_128;
+use client::Client;
+use gateway::text::{Column, Dialect};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{File, FirstRow, Load, Loads, RESTORED};
-use crate::files::load::retracts;
-use crate::files::read::text_field;
+use super::{File, partition, twins_before};
+use crate::files::check::FirstRow;
+use crate::files::flag::Flag;
+use crate::files::options::Options;
 use crate::files::restore::is_held_back;
 use crate::files::send::{first_producer, load_of};
-use crate::files::{Format, signed_rows};
+use crate::files::{Definition, current_time};
+use crate::output::remark;
 
-/// So many columns may have been added since.
-const MAX_ADDED_COLUMNS: usize = 16;
-/// So many of a table's rows are tried as the one that a file's first row became.
-const MAX_STORED_ROWS: usize = 10_000;
-/// Fewer later rows than this say nothing without the first.
-const MIN_FOLLOWERS: usize = 3;
-const MAX_HEAD_BYTES: u64 = 1 << 20;
+/// Began the names of marks that nothing reads.
+pub const SKETCH: &str = "sketch ";
+/// The number of each such mark that a restore has brought.
+const RESTORED: u64 = 1;
 
-/// The names of a table's loads of format 3, once they have been listed.
-#[derive(Default)]
-pub struct EarlierLoads(Option<HashSet<String>>);
+pub struct Earlier<'a> {
+    client: Client,
+    table: &'a Definition,
+    label: &'a str,
+    /// The identities of the table's loads that no file of this run is known to be. None while a restore keeps them unlisted.
+    unclaimed: Option<HashSet<String>>,
+    claimed: HashSet<String>,
+    /// By each file's id, what the names of its marks end in.
+    keys: HashMap<u128, String>,
+}
 
-impl Loads<'_> {
-    pub(super) async fn earlier_load_of(&mut self, file: &File, first: &FirstRow) -> Result<Option<String>> {
-        let path = &file.input.path;
-        let as_copied = (file.input.format == Format::Csv).then(|| first_row_by_copy(path).ok()).flatten();
-        let count: ArrayRef = Arc::new(Int64Array::from(vec![1]));
-        let mut spelled = narrowings(&first.spelled, |name| first.spelled[name].is_null(0));
-        spelled.extend(as_copied.map(|row| row.columns().to_vec()));
-        let mut held = narrowings(&first.signed, |name| first.lacks(name) || first.signed[name].is_null(0));
-        // The table may have lost a column, or changed its type.
-        held.push([first.spelled.columns(), &[count]].concat());
-
-        let mut names = Vec::from_iter(held.iter().filter_map(|row| self.third_name(file, row)));
-        if file.twins == 0 {
-            let hashes = spelled.iter().filter_map(|row| self.hash(path, row));
-            names.extend(hashes.map(|hash| self.table.load_name(&format!("{hash:032x}"))));
+impl<'a> Earlier<'a> {
+    pub async fn of(
+        mut client: Client,
+        table: &'a Definition,
+        label: &'a str,
+        options: &Options,
+        files: &[File],
+    ) -> Result<Self> {
+        let (time, prefix) = (current_time(&mut client).await?, table.load_name(""));
+        let unclaimed = match client.dump_producers(time).await {
+            Err(error) if is_held_back(&error) => None,
+            producers => {
+                let producers = producers?;
+                let identities = producers.keys().filter_map(|name| load_of(name)?.strip_prefix(&prefix));
+                Some(identities.filter(|identity| !identity.contains(' ')).map(str::to_owned).collect())
+            }
+        };
+        let mut earlier = Self { client, table, label, unclaimed, claimed: HashSet::new(), keys: HashMap::new() };
+        if earlier.unclaimed.as_ref().is_some_and(HashSet::is_empty) {
+            return Ok(earlier);
         }
-        for name in names {
-            if !self.taken.contains(&name) && self.began_at(&name).await?.is_some() {
-                return Ok(Some(name));
+        let mut alike = HashMap::new();
+        for file @ File { input, checksum, .. } in files {
+            let content = xxh3_128(&serde_json::to_vec(&(label, partition(input), checksum, options.reading()))?);
+            let key = format!("{:?} {content:032x}", input.path.file_name());
+            let twins = twins_before(alike.entry(key.clone()).or_default(), &input.path.canonicalize()?);
+            earlier.keys.insert(file.id, format!("{:032x}", xxh3_128(format!("{key} {twins}").as_bytes())));
+            if let Some((number, _)) = earlier.mark("file", file).await? {
+                earlier.claim(format!("{number:016x}"));
             }
         }
-        self.find_by_stored_row(file, first).await.context("cannot tell whether an earlier release has loaded it")
+        Ok(earlier)
     }
 
-    /// Whether the cluster may yet go back to format 3. A node that has not joined gives no version.
-    pub fn can_go_back(&self) -> bool {
-        self.version == repr::Version::FIRST
+    /// If all of these very bytes have been loaded, since when that is known.
+    pub async fn finished_at(&mut self, file: &File) -> Result<Option<u64>> {
+        Ok(self.mark("done", file).await?.map(|(_, time)| time))
     }
 
-    /// Has format 3 refuse the file, and not double it. That release finds a load of its own, which it can't compare.
-    pub async fn bar_last_release(&mut self, file: &File, first: &FirstRow, load: &Load) -> Result<()> {
-        if self.can_go_back()
-            && load.number.is_some()
-            && let Some(name) = self.third_name(file, first.signed.columns())
-        {
-            self.client.restore_producers(&[(first_producer(&name).as_str(), RESTORED)].into(), true).await?;
-            self.taken.insert(name);
-        }
-        Ok(())
-    }
-
-    /// The columns that the file lacks may have got other values then, from an older default. Fails if no load is
-    /// found though the table has the file's rows.
-    async fn find_by_stored_row(&mut self, file: &File, first: &FirstRow) -> Result<Option<String>> {
-        let fields = first.signed.schema_ref().fields();
-        let lacks_any = fields.iter().any(|field| first.lacks(field.name()));
-        if !lacks_any && first.gives_key || !self.has_unclaimed_third_loads().await? {
+    /// The load that the file must go on with, if any. Fails if that can't be told, though its rows may be in the table.
+    pub async fn load_of(&mut self, file: &File, first: &FirstRow, is_table_empty: bool) -> Result<Option<String>> {
+        if !self.keys.contains_key(&file.id) {
             return Ok(None);
         }
-        let (table, conditions) = (signed_rows(&self.table.name), first.condition_for(&first.signed)?);
-        let mut stored = Vec::new();
-        let keep = |rows| {
-            stored.push(rows);
-            Ok(())
-        };
-        self.client
-            .query(&format!("SELECT * FROM {table} WHERE {conditions} LIMIT {MAX_STORED_ROWS}"), None, keep)
-            .await?;
-        for (rows, row) in stored.iter().flat_map(|rows: &RecordBatch| (0..rows.num_rows()).map(move |row| (rows, row)))
-        {
-            let column = |(name, own): (&String, &ArrayRef)| match rows.column_by_name(name) {
-                Some(stored) if first.lacks(name) => (name.clone(), stored.slice(row, 1)),
-                _ => (name.clone(), own.clone()),
-            };
-            let columns = fields.iter().map(|field| field.name()).zip(first.signed.columns()).map(column);
-            let rows = narrowings(&RecordBatch::try_from_iter(columns)?, |name| first.lacks(name));
-            let mut names = rows.iter().filter_map(|row| self.third_name(file, row));
-            if let Some(name) = names.find(|name| self.earlier.0.as_ref().is_some_and(|all| all.contains(name))) {
-                return Ok(Some(name));
+        if let Some((number, _)) = self.mark("file", file).await? {
+            ensure!(number != RESTORED, "a part of it came in with a restore");
+            return Ok(Some(self.table.load_name(&format!("{number:016x}"))));
+        }
+        if is_table_empty {
+            return Ok(None);
+        }
+        for identity in self.identities(file, first).await? {
+            let load = self.table.load_name(&identity);
+            if !self.claimed.contains(&identity) && self.client.last_saved(&first_producer(&load)).await? > 0 {
+                self.claim(identity);
+                return Ok(Some(load));
             }
         }
-        if first.gives_key || !self.label.is_empty() {
-            return Ok(None);
+        let values = Vec::from_iter(file.input.partitions.iter().map(|partition| &partition.value));
+        let name = xxh3_128(&serde_json::to_vec(&(file.input.path.file_name(), self.label, values))?);
+        let has_stopped = Flag::read(&mut self.client, format!("stop {} {name:032x}", self.table.oid)).await?.is_set();
+        ensure!(!has_stopped, "an earlier release has loaded a part of a file with this name");
+        // The longer identities depend on the table's columns and defaults of their day, so not to find one proves nothing.
+        match &self.unclaimed {
+            _ if !self.label.is_empty() => {}
+            None => bail!("while a restore is unfinished, it can't be told whether an earlier release has loaded it"),
+            Some(others) if others.iter().any(|identity| identity.len() >= 32) => {
+                bail!("it may be one of the files that an earlier release has loaded without recording their names")
+            }
+            Some(others) if !others.is_empty() => remark!(
+                "{} is taken as new, since no file that an earlier release has loaded had its name and its first row",
+                file.input.path.display()
+            ),
+            Some(_) => {}
         }
-        // A row that is there does not show that its retraction was loaded.
-        let has_first = !retracts(&first.signed) && stored.iter().any(|rows| rows.num_rows() > 0);
-        let followers = first
-            .followers
-            .iter()
-            .filter(|row| !retracts(row))
-            .map(|row| first.condition_for(row))
-            .collect::<Result<Vec<_>>>()?;
-        let mut has_any = async |condition: &str| {
-            let query = format!("SELECT 1 FROM {table} WHERE {condition} LIMIT 1");
-            anyhow::Ok(!self.client.execute_anywhere(&query).await?.is_empty())
-        };
-        // The first row may have been changed since. One more scan settles it for most new files.
-        if !has_first && (followers.len() < MIN_FOLLOWERS || !has_any(&followers.join(" OR ")).await?) {
-            return Ok(None);
-        }
-        // The hash may be of another name, of a column or a type that is gone, or of a random value that was not kept.
-        let mut found = 0;
-        for condition in &followers {
-            found += usize::from(has_any(condition).await?);
-        }
-        ensure!(
-            !(has_first && first.is_partly_random) && 3 * found < 2 * first.followers.len(),
-            "the table has its first rows, so it may have been loaded before, by a release that could not record that. \
-             To load it even so, give it a --label"
-        );
         Ok(None)
     }
 
-    /// Whether the table may have a load of format 3 that is of none of this run's files so far.
-    async fn has_unclaimed_third_loads(&mut self) -> Result<bool> {
-        if self.earlier.0.is_none() {
-            let time = crate::files::current_time(&mut self.client).await?;
-            let prefix = self.table.load_name("");
-            let is_third = |load: &&str| load.strip_prefix(&prefix).is_some_and(|identity| identity.contains('.'));
-            let producers = match self.client.dump_producers(time).await {
-                // They are not listed during a restore.
-                Err(error) if is_held_back(&error) => return Ok(true),
-                producers => producers?,
-            };
-            let loads = producers.keys().filter_map(|name| load_of(name)).filter(is_third);
-            self.earlier.0 = Some(loads.map(str::to_owned).collect());
+    /// Those that a file with this name and first row was given, the latest release's first.
+    async fn identities(&mut self, File { input, .. }: &File, first: &FirstRow) -> Result<Vec<String>> {
+        let FirstRow { spelled, signed, given } = first;
+        let (name, label) = (input.path.file_name(), self.label);
+        let key = |values: Vec<u128>| format!("{name:?} {:?} {label:?} {values:?}", partition(input));
+        let stopped = format!("stopped {:032x}", xxh3_128(key(values(spelled, |_| true)?).as_bytes()));
+        let mut identities = vec![format!("{:016x}", self.client.last_saved(&self.table.mark(&stopped)).await?)];
+
+        let own = key(values(signed, |name| name == sql::DIFF || given.iter().any(|given| given == name))?);
+        let numbered = |alike: usize| format!("{:016x}", xxh3_64(format!("{own} {alike}").as_bytes()) >> 1 | 2);
+        identities.extend((0..).map(numbered).find(|it| !self.claimed.contains(it)));
+
+        let count: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+        for row in [signed.columns(), spelled.columns(), &[spelled.columns(), &[count]].concat()] {
+            let Ok(columns) = row.iter().map(Column::new).collect::<Result<Vec<_>, _>>() else { continue };
+            let mut text = BytesMut::from(format!("{name:?} {label:?}").as_str());
+            Dialect::csv().put_row(&columns, 0, 0, &mut BytesMut::new(), &mut text);
+            let hash = format!("{:032x}", xxh3_128(&text));
+            identities.extend((0..).map(|alike| format!("{hash}.{alike}")).find(|it| !self.claimed.contains(it)));
+            identities.push(hash);
         }
-        Ok(self.earlier.0.iter().flatten().any(|load| !self.taken.contains(load)))
+        Ok(identities)
     }
 
-    fn third_name(&self, file: &File, row: &[ArrayRef]) -> Option<String> {
-        let hash = self.hash(&file.input.path, row)?;
-        (file.twins..)
-            .map(|alike| self.table.load_name(&format!("{hash:032x}.{alike}")))
-            .find(|it| !self.taken.contains(it))
+    fn claim(&mut self, identity: String) {
+        self.unclaimed.as_mut().map(|all| all.remove(&identity));
+        self.claimed.insert(identity);
     }
 
-    fn hash(&self, path: &Path, row: &[ArrayRef]) -> Option<u128> {
-        let mut text = BytesMut::from(format!("{:?} {:?}", path.file_name(), self.label).as_str());
-        let columns = row.iter().map(Column::new).collect::<Result<Vec<_>, _>>().ok()?;
+    async fn mark(&mut self, kind: &str, file: &File) -> Result<Option<(u64, u64)>> {
+        let Some(key) = self.keys.get(&file.id) else { return Ok(None) };
+        self.client.last_batch(&self.table.mark(&format!("{kind} {key}"))).await
+    }
+}
+
+/// A hash of the text of each wanted value of a row, in no order of the columns. NULLs don't count.
+fn values(row: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u128>> {
+    let hash = |(_, value): (_, &ArrayRef)| {
+        // A file can have types that no table has.
+        let as_text = |_| anyhow::Ok(Column::new(&arrow::compute::cast(value, &DataType::Utf8)?)?);
+        let (columns, mut text) = ([Column::new(value).or_else(as_text)?], BytesMut::new());
         Dialect::csv().put_row(&columns, 0, 0, &mut BytesMut::new(), &mut text);
-        Some(xxh3_128(&text))
-    }
-}
-
-impl FirstRow {
-    /// What is true of the table's rows that have the values which the file gives in `row`.
-    pub(super) fn condition_for(&self, row: &RecordBatch) -> Result<String> {
-        let mut conditions = vec!["true".to_owned()];
-        for (field, value) in row.schema_ref().fields().iter().zip(row.columns()) {
-            if field.name() == sql::DIFF || self.lacks(field.name()) {
-                continue;
-            }
-            let (column, text) = (quote_identifier(field.name()), sql::convert(value, &SqlType::Text)?);
-            let text = quote_literal(text.as_string::<i32>().value(0));
-            conditions.push(match SqlType::of_field(field) {
-                _ if value.is_null(0) => format!("{column} IS NULL"),
-                // These may have no equality.
-                SqlType::Json | SqlType::Opaque(_) | SqlType::Array(_) => format!("{column}::text = {text}"),
-                _ => format!("{column} = {text}"),
-            });
-        }
-        Ok(conditions.join(" AND "))
-    }
-
-    fn lacks(&self, column: &str) -> bool {
-        column != sql::DIFF && self.given.iter().all(|given| given != column)
-    }
-}
-
-/// The columns of `row`, and if it ends in its count, those that it had before each last column that `may_be_new` was added.
-fn narrowings(row: &RecordBatch, may_be_new: impl Fn(&str) -> bool) -> Vec<Vec<ArrayRef>> {
-    let mut rows = vec![row.columns().to_vec()];
-    if let Some((count, fields)) = row.schema_ref().fields().split_last()
-        && count.name() == sql::DIFF
-    {
-        let added = fields.iter().rev().take(MAX_ADDED_COLUMNS).take_while(|field| may_be_new(field.name())).count();
-        let (own, count) = row.columns().split_at(fields.len());
-        rows.extend((1..=added).map(|fewer| [&own[..own.len() - fewer], count].concat()));
-    }
-    rows
-}
-
-/// Formats 1 and 2 read CSV as `COPY` does, which drops the quotes within a field.
-fn first_row_by_copy(path: &Path) -> Result<RecordBatch> {
-    let mut head = Vec::new();
-    std::fs::File::open(path)?.take(MAX_HEAD_BYTES).read_to_end(&mut head)?;
-    let (header, _) = arrow::csv::reader::Format::default().with_header(true).infer_schema(&head[..], Some(0))?;
-    let fields = Vec::from_iter(header.fields().iter().map(|field| text_field(field.name())));
-    // A row ends at one of the line breaks, and the rows after it may be cut short or malformed.
-    let ends = head.iter().enumerate().filter(|(_, byte)| **byte == b'\n').map(|(at, _)| at + 1).skip(1).take(100);
-    let first_row = |end: usize| {
-        let mut reader = Reader::new(Dialect::csv(), &fields);
-        reader.push(&head[..end]);
-        Some(reader.next_batch(true).ok()??.slice(0, 1))
+        Ok(xxh3_128(&text))
     };
-    ends.chain([head.len()]).find_map(first_row).context("it has no row")
+    let columns = row.schema_ref().fields().iter().zip(row.columns());
+    let wanted = columns.filter(|(field, value)| is_wanted(field.name()) && value.logical_null_count() == 0);
+    let mut hashes = wanted.map(hash).collect::<Result<Vec<_>>>()?;
+    hashes.sort_unstable();
+    Ok(hashes)
 }

@@ -10,14 +10,18 @@ pub const PRODUCERS_FAILED: &str = "cannot restore the producers";
 /// Those that have no number get the dump's.
 pub async fn hold_back(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
     let found = set_numbers(client, numbers, false).await;
-    found.and_then(|found| check_numbers(numbers, &found)).context(PRODUCERS_FAILED)
+    found.and_then(|found| check_numbers(numbers, &found, true)).context(PRODUCERS_FAILED)
 }
 
-/// A producer may be ahead of the dump only by batches that this cluster has applied itself.
-pub fn check_numbers(dumped: &BTreeMap<String, u64>, present: &BTreeMap<String, (u64, bool)>) -> Result<()> {
+/// Even if a producer `may_be_ahead` of the dump, that is only by batches that this cluster has applied itself.
+pub fn check_numbers(
+    dumped: &BTreeMap<String, u64>,
+    present: &BTreeMap<String, (u64, bool)>,
+    may_be_ahead: bool,
+) -> Result<()> {
     let is_in_the_way = |name: &&String| {
         let (last, is_restored) = present.get(*name).copied().unwrap_or_default();
-        (1..dumped[*name]).contains(&last) || is_restored && last > dumped[*name]
+        (1..dumped[*name]).contains(&last) || (is_restored || !may_be_ahead) && last > dumped[*name]
     };
     let drops =
         Vec::from_iter(dumped.keys().filter(is_in_the_way).map(|name| format!("DROP PRODUCER {};", spelled(name))));

@@ -67,7 +67,7 @@ impl Restore<'_> {
 
     /// Gives the name of the load that it has read back. `table` has the oid that the cluster gave it.
     pub async fn table(&self, client: &mut Client, table: &Definition, was_read_back: bool) -> Result<String> {
-        let loads = table.loaded.iter().map(|identity| (identity, &1)).chain(&table.sketches);
+        let loads = table.loaded.iter().map(|identity| (identity, &1)).chain(&table.labels);
         let loads = loads.map(|(identity, number)| (table.mark(identity), *number));
         set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
         self.fill(table, was_read_back).await.with_context(|| format!("cannot restore {}", table.name))
@@ -114,7 +114,7 @@ impl Restore<'_> {
                 let tally = Tally { digest: Some(Digest::default()), ..Tally::default() };
                 let (load, relation) = (stream_name(&name, stream), table.table()?);
                 let now = crate::files::time::of_load(&cluster, &load, &relation, false).await?;
-                let conversion = Conversion { table: &relation, given: None, now, rounding, last_batch: None };
+                let conversion = Conversion { table: &relation, given: None, now, rounding, cuts: None };
                 send(&cluster, &load, table, parts, conversion, tally).await
             };
             let streams = self.source.streams(table).map_err(stopped)?;

@@ -1,0 +1,57 @@
+"""What was loaded and produced before there were labels and wide hashes is not doubled."""
+
+import pyarrow as pa
+from harness import Producer, deltrie, expect_status
+from samples import unpack
+from samples.unlabelled import ARCHIVE, BATCHES, FILES, load, running
+
+
+def counts(node):
+    return dict(node.sql("SELECT n, count(*) FROM t GROUP BY n"))
+
+
+def check_batches(node):
+    def send(seq, batch):
+        with Producer(node, "latest", "loader") as producer:
+            return producer.write(seq, batch)["duplicate"]
+
+    assert send(1, BATCHES[0]) and send(2, BATCHES[1])
+    with expect_status("FAILED_PRECONDITION"):
+        send(2, BATCHES[0])
+    assert not send(3, BATCHES[0])
+    # Only the hash of the rows as the table took them knows this form.
+    assert send(2, BATCHES[1] | {"n": pa.array([2.0])}) and send(3, BATCHES[0] | {"n": pa.array([1.0])})
+    # And only that of the rows as they were sent knows them from here on.
+    node.sql("ALTER TABLE latest ALTER n TYPE NUMERIC(9, 2)")
+    assert send(2, BATCHES[1]) and send(3, BATCHES[0])
+    assert node.sql("SELECT count(*) FROM latest") == [(3,)]
+
+
+def check_loads(node, folder):
+    before = counts(node)
+    assert before == {1: 1, 2: 1, 3: 1, 4: 1, 5: 32_768, 6: 32_768}
+    for name, lines in [("whole.csv", [1, 2, 7]), ("malformed.csv", [7, *[6] * 40_000])]:
+        assert "--label" in load(node, folder, name, lines).stderr
+    for name, *options in [["whole.csv"], ["shop=1/part.csv"], ["labelled.csv", "--label", "old"]]:
+        assert "Added nothing" in load(node, folder, name, FILES[name], *options).stdout
+    assert "was used for other bytes" in load(node, folder, "whole.csv", [2, 1]).stderr
+    assert counts(node) == before
+    for _ in range(2):
+        for name, lines in [("interrupted.csv", FILES["interrupted.csv"]), ("malformed.csv", [6] * 40_001), ("new.csv", [8])]:
+            load(node, folder, name, lines).check_returncode()
+        assert counts(node) == before | {5: 40_000, -5: 1, 6: 40_001, 8: 1}
+
+
+# One test, since the sample's node has a fixed port.
+def test_earlier_batches_and_loads_are_known_in_their_cluster_and_after_a_restore(cluster, tmp_path):
+    with running(unpack(ARCHIVE, tmp_path)[0]) as node:
+        deltrie("dump", tmp_path / "dump", "--at", node.address).check_returncode()
+        check_batches(node)
+        check_loads(node, tmp_path)
+    deltrie("load", tmp_path / "dump", "--at", cluster[0].address).check_returncode()
+    cluster[0].sql('DROP PRODUCER "loader"')
+    before = counts(cluster[0])
+    assert "Added nothing" in load(cluster[0], tmp_path, "whole.csv", FILES["whole.csv"]).stdout
+    for name in ("interrupted.csv", "malformed.csv"):
+        assert "--label" in load(cluster[0], tmp_path, name, FILES[name][:-1] + [-5]).stderr
+    assert counts(cluster[0]) == before
