@@ -6,7 +6,6 @@ Random views are filled by the old program, and changed by the new one. If the t
 retraction would not cancel its row, and the view would differ from one that is made afterwards.
 """
 
-import subprocess
 import sys
 import tempfile
 import threading
