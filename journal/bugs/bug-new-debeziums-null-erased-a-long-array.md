@@ -6,7 +6,7 @@
 
 **Cause:** PostgreSQL does not log such a value, and for most arrays Debezium has no placeholder. The message equals that of a true NULL, so no fix was thought possible.
 
-**Fix:** Our table has the value before. An update is rejected if it lacks the old value, and would replace a long array by NULL. Rejecting every NULL would have stopped any table with an empty column of that type. Keeping the old value would be wrong for a true NULL.
+**First fix:** Our table has the value before. An update is rejected if it lacks the old value, and would replace a long array by NULL. Rejecting every NULL would have stopped any table with an empty column of that type. Keeping the old value would be wrong for a true NULL.
 
 We then asked Debezium 3.7.1 for the cases that this left, and it lost an array in three:
 
@@ -17,7 +17,7 @@ We then asked Debezium 3.7.1 for the cases that this left, and it lost an array 
 We first estimated the row's small values from the event, and took the last case for hopeless, since the row may have shrunk. But every update after an array was moved out lacks it, so our table has the very row from which it was moved.
 Any array but an empty one is now doubted if that row had over 1.8 kB. Columns that we don't have count as they are in the event.
 
-**Still open:** The long value is in a column that the source leaves out, and the event no longer has it at that length. Or a table has a lowered `toast_tuple_target`, and its row was short when the array was written. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables.
+**What that left open:** The long value is in a column that the source leaves out, and the event no longer has it at that length. Or a table has a lowered `toast_tuple_target`, and its row was short when the array was written. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables.
 `UPDATE ... SET n = 2` and `UPDATE ... SET v = NULL` gave the same `before` and `after`. A table of ordinary storage gives the same insertion, so the earlier events don't tell either.
 We looked once more, on PostgreSQL 15, and saved sizes would not be enough either. Two tables got a row with 3.2 kB of text and 14 floats, and the text was then cut to one letter. One had it as `STORAGE MAIN`.
 Their rows were then equal, so a snapshot of Debezium's is the same for both. Yet at `SET n = 2` the log of one had the array, and that of the other `unchanged-toast-datum`, which Debezium sends as it does `SET n = 2, v = NULL`.
@@ -26,6 +26,8 @@ Where the topic has the long row, we could save that the source has seen one. We
 
 Two other limits are in the message itself. Debezium's default turns an interval into microseconds, so `1 day` and `24 hours` are the same bytes. Without a schema, so are 1.00 and 10.0, and only the declared column gives the scale.
 
-**Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/connectors/test_kafka_decoding.py`, and the four after it. What is open is in `tests/known_bugs/test_debezium.py`.
+**The fix that holds:** All of that is deleted. The source stops at every such NULL that has no old value, until its options say why the NULL is true. [The decision](../810-what-may-a-kafka-source-guess.md) has the options.
 
-**Cost:** Without `REPLICA IDENTITY FULL`, an update that really sets a long array to NULL, or a short one in a row of over 1.8 kB, is rejected too. A read that has updates with a NULL array waits for a tick, and looks their keys up. That was not timed.
+**Test:** `test_an_updates_null_is_stored_only_if_debezium_has_a_placeholder_for_that_array` in `tests/connectors/test_kafka_declarations.py`.
+
+**Cost:** A source whose arrays have no placeholder needs `replica_identity` or `short_arrays`, once an update has a NULL in one.

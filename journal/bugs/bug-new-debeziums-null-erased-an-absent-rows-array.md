@@ -6,12 +6,14 @@
 
 **Cause:** [The check for a doubtful NULL](bug-new-debeziums-null-erased-a-long-array.md) took a key without a row for one without a long array.
 
-**Fix:** A source saves in the catalog which columns have ever had a long array in a row of over 1.8 kB, before it writes that row. An update of an absent row is rejected if it has no old row, and a NULL in such a column.
+**First fix:** A source saves in the catalog which columns have ever had a long array in a row of over 1.8 kB, before it writes that row. An update of an absent row is rejected if it has no old row, and a NULL in such a column.
 To reject it for every column would have stopped each source that begins in the middle of a topic, and has an array column that is often NULL. A table that has such long arrays needs `REPLICA IDENTITY FULL` anyway.
 
-**Still open:** The NULL is stored if the source has read no such array in that column, or none since its upgrade: nothing then tells it from a true one. It is also stored if the update changes the absent row's key or replica identity,
+**What that left open:** The NULL is stored if the source has read no such array in that column, or none since its upgrade: nothing then tells it from a true one. It is also stored if the update changes the absent row's key or replica identity,
 since we need our own row to tell a whole old row from a key.
 
-**Test:** `test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array` in `tests/connectors/test_kafka_decoding.py`, and the one after it. What is open is in `tests/known_bugs/test_debezium.py`.
+**The fix that holds:** An event is judged by itself and the source's options, so it makes no difference whether the source has the row. [The decision](../810-what-may-a-kafka-source-guess.md) has the options.
 
-**Cost:** Without `REPLICA IDENTITY FULL`, a true NULL in such an update is rejected too, as [a repeat](bug-new-debeziums-repeats-can-stop-a-source.md) can be. Until a column has been noted, its arrays are measured, which was not timed.
+**Test:** `test_an_updates_null_is_stored_only_if_debezium_has_a_placeholder_for_that_array` in `tests/connectors/test_kafka_declarations.py`.
+
+**Cost:** A source whose arrays have no placeholder needs `replica_identity` or `short_arrays`, once an update has a NULL in one.

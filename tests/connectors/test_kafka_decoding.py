@@ -2,14 +2,13 @@
 
 # ruff: noqa: F811
 import contextlib
-import json
 import uuid
 
 import psycopg
 import pytest
 from harness import eventually
 from harness.kafka import Registry
-from harness.kafka_messages import logged_updates, node, read, record  # noqa: F401
+from harness.kafka_messages import node, read, record  # noqa: F401
 
 
 @pytest.fixture
@@ -56,7 +55,7 @@ def test_a_missing_key_takes_its_columns_default_and_messages_keep_their_order(n
     read(columns, messages, on_error="skip")
     rows = node.sql("SELECT id, n, now() - seen < '1 hour' FROM s ORDER BY id")
     assert rows == [(1, 7, True), (2, None, True)]
-    assert "NULL" in read("id INT PRIMARY KEY DEFAULT 1", [({"other": 1}, {"n": 1})], envelope="upsert")
+    assert "NULL" in read("id INT PRIMARY KEY DEFAULT 1", [({"other": 1}, {"n": 1})], envelope="upsert", message_key="other")
 
 
 def test_a_key_of_one_column_may_be_in_the_format_or_plain_text(node, read):
@@ -88,14 +87,14 @@ def test_a_debezium_update_that_changes_the_primary_key_moves_its_row_or_does_no
 
     moves = [event("c", None, 1), event("u", 1, 2), event("u", 2, 3, "bad")]
     others = [event("c", None, 4), event("u", None, 4), event("d", 4, None), ({"customer": 7}, None)]
-    read("id INT PRIMARY KEY, n INT", moves + others, envelope="debezium", on_error="skip")
+    read("id INT PRIMARY KEY, n INT", moves + others, envelope="debezium", message_key="other", on_error="skip")
     assert node.sql("SELECT id FROM s") == [(2,)]
     assert node.sql("SELECT position FROM system.rejected_records") == [("0:2",)]
 
 
 def test_debeziums_money_is_decoded_and_its_bits_are_refused(node, read):
     event = {"op": "c", "after": {"id": 1, "price": "BNI=", "flags": "BQ=="}}
-    assert read("id INT PRIMARY KEY, price MONEY", [event], envelope="debezium") is None
+    assert read("id INT PRIMARY KEY, price MONEY", [event], envelope="debezium", encodings="price scale(2)") is None
     assert node.sql("SELECT price::TEXT FROM s") == [("12.34",)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="flags"):
         read("id INT PRIMARY KEY, flags BIT(8)", [event], envelope="debezium")
@@ -108,127 +107,8 @@ def test_debeziums_counts_are_never_read_in_another_unit(node, read):
         return {"schema": schema, "payload": {"op": "c", "after": {"id": id, "v": count}}}
 
     events = [event(1, "MicroTime", -3_600_000_000), event(2, "MicroDuration", 3.6e9), event(3, "MicroDuration", 1.5)]
-    assert "offset 2" in read("id INT PRIMARY KEY, v INTERVAL", events, envelope="debezium")
+    assert "offset 2" in read("id INT PRIMARY KEY, v INTERVAL", events, envelope="debezium", encodings="v microseconds")
     assert node.sql("SELECT v::TEXT FROM s ORDER BY id") == [("-01:00:00",), ("01:00:00",)]
-
-
-@pytest.mark.parametrize("is_stored", [False, True])
-def test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array(node, broker, is_stored):
-    def update(id, before=None):
-        return {"op": "u", "before": before and {"id": id, "v": before}, "after": {"id": id, "v": None}}
-
-    topic, long = broker.topic(), [0.5] * 999
-    events = [{"op": "c", "after": {"id": id, "v": v}} for id, v in enumerate([None, [0.5], long, long])]
-    node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, v FLOAT8[]) FROM KAFKA ({topic.options}, envelope = 'debezium')")
-    if is_stored:
-        topic.send(*events)
-        eventually(lambda: node.sql("SELECT 1 FROM s WHERE id = 3"))
-    topic.send(*([] if is_stored else events), update(0), update(1), update(2, long), update(2), update(3))
-    [(error,)] = eventually(lambda: node.sql("SELECT error FROM system.sources WHERE position = '0:9' OR state = 'stopped'"))
-    assert node.sql("SELECT id, v FROM s WHERE v IS NOT NULL") == [(3, long)]
-    assert "offset 8" in error and "REPLICA IDENTITY FULL" in error
-
-
-@pytest.mark.parametrize("count", [12, 40])
-def test_debeziums_null_is_rejected_for_a_short_array_among_so_many_that_it_may_be_stored_apart(read, count):
-    row = {"id": 1} | {f"c{number}": [1.1, 2.2, 3.3, 4.4, 5.5] for number in range(count)}
-    events = [{"op": "c", "after": row}, {"op": "u", "before": None, "after": row | {"c0": None}}]
-    error = read("id INT PRIMARY KEY, c0 FLOAT8[]", events, envelope="debezium")
-    assert "REPLICA IDENTITY FULL" in error if count == 40 else error is None
-
-
-@pytest.mark.parametrize("body", ["x", "0123456789" * 321], ids=["shortened", "long"])
-def test_a_short_array_beside_a_long_value_of_storage_main_is_not_lost(node, read, body):
-    made = {"id": 1, "body": "0123456789" * 320, "v": [0.5, 0.7]}
-    events = [{"op": "c", "after": made}, {"op": "u", "before": None, "after": made | {"body": body, "v": None}}]
-    error = read("id INT PRIMARY KEY, body TEXT, v FLOAT8[]", events, envelope="debezium")
-    assert node.sql("SELECT v FROM s") == [([0.5, 0.7],)]
-    assert "REPLICA IDENTITY FULL" in error
-
-
-def test_an_array_that_cannot_have_been_left_out_may_become_null_beside_a_long_value(node, read):
-    long = "0123456789" * 320
-    rows = [{"id": 1, "body": long, "v": []}, {"id": 2, "body": "x", "v": [0.5]}, {"id": 3, "body": long, "v": [0.5]}]
-    events = [{"op": "c", "after": row} for row in rows]
-    events += [{"op": "u", "before": row if row["id"] == 3 else None, "after": row | {"body": long, "v": None}} for row in rows]
-    assert read("id INT PRIMARY KEY, body TEXT, v FLOAT8[]", events, envelope="debezium") is None
-    assert node.sql("SELECT v FROM s") == [(None,)] * 3
-
-
-@pytest.mark.parametrize(("length", "is_full"), [(999, False), (999, True), (2, False)])
-def test_a_long_array_is_not_lost_when_debezium_gives_its_row_another_key(node, broker, length, is_full):
-    topic, array, is_sent = broker.topic(), [0.5] * length, is_full or length == 2
-    producer = topic.producer()
-    for event, headers in [
-        ({"op": "c", "after": {"id": 1, "v": array}}, {}),
-        ({"op": "d", "before": {"id": 1, "v": array if is_full else None}}, {"__debezium.newkey": '{"id":2}'}),
-        ({"op": "c", "after": {"id": 2, "v": array if is_sent else None}}, {"__debezium.oldkey": '{"id":1}'}),
-    ]:
-        producer.produce(topic.name, json.dumps(event), headers=headers)
-    assert producer.flush(60) == 0
-    node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, v FLOAT8[]) FROM KAFKA ({topic.options}, envelope = 'debezium')")
-    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:3' OR state = 'stopped'"))
-    assert node.sql("SELECT * FROM s") == [(2 if is_sent else 1, array)]
-
-
-def test_a_row_that_is_renewed_after_it_expired_does_not_lose_its_array(node, broker):
-    topic, columns = broker.topic(), "id INT PRIMARY KEY, until DATE, route FLOAT8[]"
-    node.sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({topic.options}, envelope = 'debezium', expires_at = 'until')")
-    topic.send({"op": "c", "after": {"id": 1, "until": 1, "route": [0.5] * 999}})
-    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:1'"))
-    eventually(lambda: not node.sql("SELECT id FROM s"), what="a sweep")
-    node.sql("ALTER SOURCE s SET (round = true)")
-    topic.send({"op": "u", "before": None, "after": {"id": 1, "until": 99_999, "route": None}})
-    done = "SELECT error FROM system.sources WHERE position = '0:2' OR state = 'stopped'"
-    assert "may stand for" in str(eventually(lambda: node.sql(done)))
-    assert node.sql("SELECT id FROM s") == []
-
-
-@pytest.mark.parametrize(("length", "is_full"), [(99, False), (999, True), (999, False)])
-def test_an_unknown_row_may_have_a_null_array_unless_its_column_has_had_one_that_is_left_out(read, length, is_full):
-    old, new = ({"id": 2, "n": n, "v": None} for n in (1, 2))
-    events = [{"op": "c", "after": {"id": 1, "n": 1, "v": [0.5] * length}}]
-    events.append({"op": "u", "before": old if is_full else None, "after": new})
-    error = read("id INT PRIMARY KEY, n INT, v FLOAT8[]", events, envelope="debezium")
-    assert error is None if length == 99 or is_full else "may stand for" in error
-
-
-def test_debezium_may_send_whole_rows_twice(node, read):
-    made = {"id": 1, "state": "new", "route": None}
-    packed = made | {"state": "packed"}
-    routed = packed | {"route": list(range(16))}
-    updates = [{"op": "u", "before": made, "after": packed}, {"op": "u", "before": packed, "after": routed}]
-    events = [{"op": "c", "after": made}, *updates, *updates]
-    assert read("id INT PRIMARY KEY, state TEXT, route INT[]", events, envelope="debezium") is None
-    assert node.sql("SELECT * FROM s") == [tuple(routed.values())]
-
-
-@pytest.mark.parametrize("is_full", [False, True])
-def test_debezium_may_repeat_an_update_that_has_since_been_undone(node, read, is_full):
-    columns, events = "id INT PRIMARY KEY, state TEXT, route INT[]", logged_updates(is_full)
-    assert read(columns, events + events[1:], envelope="debezium") is None
-    assert node.sql("SELECT * FROM s") == [(1, "new", list(range(16)))]
-    of_another_server = logged_updates(is_full, ts_ms=1_800_000_000_000)[1:]
-    assert "may stand for" in read(columns, events + of_another_server, envelope="debezium")
-
-
-@pytest.mark.parametrize("is_repeat", [False, True])
-def test_an_old_row_that_may_be_only_an_index_does_not_vouch_for_a_null(read, is_repeat):
-    """Debezium makes up the old values of the other columns that are NOT NULL."""
-    others = {"at": 1, "zoned": "2020-01-01T00:00:00Z", "doc": "{}", "price": "AQ==", "raw": "AQ==", "span": 5, "m": 3}
-    stored = {"id": 1, "day": 7 if is_repeat else 5, **others, "v": [0.5] * 999}
-    after = stored | {"day": 6, "v": None}
-    events = [{"op": "c", "after": stored}, {"op": "u", "before": after | {"day": 5, "m": 0}, "after": after}]
-    columns = """id INT PRIMARY KEY, day DATE, at TIMESTAMP, zoned TIMESTAMPTZ, doc JSONB, price DECIMAL(9, 2),
-        raw BYTEA, span INTERVAL, m INT, v FLOAT8[], token UUID DEFAULT gen_random_uuid(), amount NUMERIC DEFAULT 1.5"""
-    assert (read(columns, events, envelope="debezium", decimals="base64") is None) == is_repeat
-
-
-@pytest.mark.parametrize("old", [{"m": 0}, {"name": None, "m": None, "v": None}, {"name": "x" * 2500, "m": 0, "v": None}])
-def test_nor_does_one_that_is_only_a_key_which_has_not_changed(read, old):
-    stored = {"id": 1, "name": "x" * 2500, "m": 3, "v": [0.5] * 999}
-    events = [{"op": "c", "after": stored}, {"op": "u", "before": {"id": 1} | old, "after": stored | {"v": None}}]
-    assert "may stand for" in read("id INT PRIMARY KEY, name TEXT, m INT, v FLOAT8[]", events, envelope="debezium")
 
 
 def test_a_json_string_stays_one_from_a_debezium_sink_to_a_source(node, broker):
@@ -270,7 +150,8 @@ def test_a_binary_key_arrives_as_its_bytes_with_or_without_avros_framing(node, r
     assert read("k BYTEA, n INT", messages, format="avro", registry=registry.url, key_column="k") is None
     assert [k for (k,) in node.sql("SELECT k FROM s ORDER BY n")] == list(keys.values())
     messages.append(((7).to_bytes(8), None))
-    assert "offset 3" in read("n INT PRIMARY KEY", messages, format="avro", registry=registry.url, envelope="upsert")
+    options = {"format": "avro", "registry": registry.url, "envelope": "upsert", "message_key": "other"}
+    assert "offset 3" in read("n INT PRIMARY KEY", messages, **options)
 
 
 def test_debeziums_avro_schema_gives_the_unit_of_a_time(node, read, registry):
@@ -320,5 +201,5 @@ def test_a_short_avro_message_cannot_stand_for_endless_values(node, read, regist
     nulls = registry.encode(record(spare={"type": "array", "items": "null"}), {"spare": []})
     chain = registry.encode(record(spare=["null", "row"]), {"spare": None})
     messages = [nulls[:5] + b"\xfe" * 8 + b"\x7f\0", chain[:5] + b"\2" * 500_000 + b"\0", nulls[:5] + b"\3\0\0"]
-    read("id INT", messages, format="avro", registry=registry.url, on_error="skip")
+    read("spare JSONB", messages, format="avro", registry=registry.url, on_error="skip")
     assert node.sql("SELECT position FROM system.rejected_records ORDER BY 1") == [("0:0",), ("0:1",)]

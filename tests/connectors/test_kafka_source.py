@@ -20,6 +20,9 @@ from harness.network import Network, in_namespace
 
 DEBEZIUM = Path(__file__).parents[1] / "debezium"
 UTC = datetime.UTC
+# What the captured messages don't say without their schemas.
+DECLARED = """, short_arrays = true,
+    encodings = 'price scale(2), day days, placed microseconds, seen milliseconds, opens microseconds, photo base64'"""
 
 
 @pytest.fixture
@@ -110,7 +113,8 @@ def test_real_messages_of_debezium_give_the_rows_that_their_statements_did(node,
     ]:
         node.sql(statement)
     columns = table.removeprefix("CREATE TABLE orders")
-    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, format = 'json', envelope = 'debezium')")
+    options = f"{topic.options}, envelope = 'debezium'{'' if has_schemas else DECLARED}"
+    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({options})")
     expect_rows(node, "SELECT * FROM s ORDER BY id", node.sql("SELECT * FROM orders ORDER BY id"))
     topic.send({"op": "u", "after": {"id": 2, "note": "__debezium_unavailable_value"}})
     assert "REPLICA IDENTITY FULL" in stopped(node)
@@ -118,18 +122,26 @@ def test_real_messages_of_debezium_give_the_rows_that_their_statements_did(node,
 
 @pytest.mark.parametrize("has_schemas", [True, False])
 def test_debeziums_odd_values_arrive_exactly_and_its_placeholders_never_do(node, broker, has_schemas):
-    topic, events = broker.topic(), []
+    topic, events, encodings = broker.topic(), [], []
+    words = {"Date": "days", "Time": "milliseconds", "Timestamp": "milliseconds"}
+    words |= dict.fromkeys(["MicroTime", "MicroTimestamp", "MicroDuration"], "microseconds")
     edges = [json.loads(line) for line in (DEBEZIUM / "edges.jsonl").read_text().splitlines()]
     columns = f"(id INT PRIMARY KEY, {', '.join(f'v{n} {kind}' for n, (kind, *_) in enumerate(edges))})"
     node.sql(f"CREATE TABLE expected {columns}")
     for n, (_, value, event) in enumerate(edges):
-        event["schema"]["fields"][0]["fields"][1]["field"] = f"v{n}"
+        field = event["schema"]["fields"][0]["fields"][1]
+        field["field"], item = f"v{n}", field.get("items", field)
+        mark = item.get("name", "").rpartition(".")[2]
+        word = f"scale({item['parameters']['scale']})" if mark == "Decimal" else "base64" * (item["type"] == "bytes")
+        if (word := words.get(mark, word)) and (not has_schemas or mark == "MicroDuration"):
+            encodings.append(f"v{n} {word}")
         event["payload"]["after"] = {"id": n, f"v{n}": event["payload"]["after"]["v"]}
         events.append(event if has_schemas else event["payload"])
         if "_agg" not in value:
             node.sql(f"INSERT INTO expected (id, v{n}) VALUES ({n}, {value})")
     topic.send(*events)
-    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, envelope = 'debezium', on_error = 'skip')")
+    options = f"{topic.options}, envelope = 'debezium', on_error = 'skip', encodings = '{', '.join(encodings)}'"
+    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({options})")
     expect_rows(node, f"SELECT position LIKE '0:{len(edges)}' FROM system.sources", [(True,)])
     reasons = [reason for (reason,) in node.sql("SELECT reason FROM system.rejected_records")]
     assert all("REPLICA IDENTITY FULL" in reason for reason in reasons), reasons
@@ -269,7 +281,7 @@ def test_every_damaged_message_gives_a_row_or_is_rejected(node, broker, format):
             ),
             "debezium": (
                 json.dumps({"op": "c", "after": event["after"]}).encode(),
-                ", envelope = 'debezium'",
+                f", envelope = 'debezium'{DECLARED}",
             ),
         }[format]
         draw, messages = random.Random(format), [whole]

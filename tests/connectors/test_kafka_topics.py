@@ -253,6 +253,27 @@ def test_create_source_needs_the_right_to_read_the_topic_and_no_other(node, star
     eventually(lambda: node.sql("SELECT state, position FROM system.sources") == [("running", "0:0")])
 
 
+def test_a_source_that_may_not_see_how_long_deletions_are_kept_is_told_or_stops_at_a_missing_offset(node, start_kafka):
+    authorizer = "org.apache.kafka.metadata.authorizer.StandardAuthorizer"
+    kafka = start_kafka(settings={"authorizer.class.name": authorizer, "allow.everyone.if.no.acl.found": "true"})
+    topic = placed(kafka, [0], "hidden")
+    for action in "write", "read":
+        right = AclBinding("topic", "hidden", "literal", "User:ANONYMOUS", "*", action, "allow")
+        kafka.admin.create_acls([right])[right].result(30)
+    node.sql(f"CREATE SOURCE s (n INT PRIMARY KEY) FROM KAFKA ({topic.options}, envelope = 'upsert')")
+    topic.send(("1", {}))
+    eventually(lambda: numbers(node) == [1])
+    # The mark that ends it takes an offset, as a deletion that was compacted away would.
+    producer = topic.producer(transactional=True)
+    producer.begin_transaction()
+    producer.produce(topic.name, "{}", "2")
+    producer.commit_transaction(30)
+    topic.send(("3", {}))
+    assert "delete_retention_ms" in error_before(node, 4)
+    node.sql("ALTER SOURCE s SET (delete_retention_ms = 86400000); ALTER SOURCE s RESUME")
+    eventually(lambda: numbers(node) == [1, 2, 3])
+
+
 def test_create_sink_needs_the_right_to_read_its_topic(node, start_kafka):
     authorizer = "org.apache.kafka.metadata.authorizer.StandardAuthorizer"
     kafka = start_kafka(settings={"authorizer.class.name": authorizer, "allow.everyone.if.no.acl.found": "true"})
@@ -276,9 +297,8 @@ def test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory(star
     producer = confluent_kafka.Producer(broker.settings | {"compression.type": "zstd", "linger.ms": 100})
     for partition in range(3):
         for id in range(partition * each, (partition + 1) * each):
-            producer.produce(
-                topic.name, event.replace('"after":{"id":1,', f'"after":{{"id":{id},'), partition=partition
-            )
+            value = event.replace('"after":{"id":1,', f'"after":{{"id":{id},')
+            producer.produce(topic.name, value, str(id), partition=partition)
         assert producer.flush(60) == 0
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
     node.sql(f"CREATE SOURCE s (id BIGINT PRIMARY KEY) FROM KAFKA ({topic.options}, envelope = 'debezium')")
@@ -291,7 +311,7 @@ def test_a_source_stops_at_a_batch_that_would_fill_its_node(start_cluster, broke
     topic, most_bytes = broker.topic(config={"max.message.bytes": "9000000"}), 500_000_000
     settings = {"linger.ms": 60_000, "batch.size": most_bytes, "message.max.bytes": most_bytes}
     producer = confluent_kafka.Producer(broker.settings | settings | {"compression.type": compression})
-    message = json.dumps({"pad": "x" * 1_000_000})
+    message = json.dumps({"n": 1, "pad": "x" * 1_000_000})
     for count in 25, 350, 1:
         for _ in range(count):
             producer.produce(topic.name, message, partition=0)

@@ -29,13 +29,3 @@ def read(node, broker):
 
 def record(name="row", **fields):
     return {"type": "record", "name": name, "fields": [{"name": key, "type": it} for key, it in fields.items()]}
-
-
-def logged_updates(is_full, ts_ms=1_799_411_467_730):
-    """A row's creation and two updates. The second undoes the first, and gives the row a long array."""
-    made = {"id": 1, "state": "new", "route": None}
-    packed, routed = made | {"state": "packed"}, made | {"route": list(range(16))}
-    return [{"op": "c", "after": made}] + [
-        {"op": "u", "before": old if is_full else None, "after": new, "source": {"lsn": lsn, "ts_ms": ts_ms}}
-        for lsn, (old, new) in enumerate([(made, packed), (packed, routed)])
-    ]

@@ -40,21 +40,8 @@ const MAX_TOPIC_BYTES: usize = 249;
 const WATCHED: usize = 1;
 
 /// The options of sources and sinks alike.
-const OPTIONS: [&str; 13] = [
-    "brokers",
-    "check_crcs",
-    "topic",
-    "format",
-    "envelope",
-    "tls",
-    "tls_ca",
-    "tls_certificate",
-    "tls_secret_key",
-    "tls_key_password",
-    "sasl",
-    "user",
-    "password",
-];
+const OPTIONS: &str = "brokers check_crcs topic format envelope tls tls_ca tls_certificate tls_secret_key \
+    tls_key_password sasl user password";
 
 /// What a message says about its row.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -5,7 +5,9 @@
 
 pub mod avro;
 mod columns;
+mod connect;
 mod debezium;
+mod encodings;
 mod rows;
 mod spelling;
 
@@ -15,15 +17,16 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use node::Time;
-use repr::{TimeZone, Version};
+use repr::TimeZone;
 use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType, Zone};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
-pub use self::debezium::{ARRAY_HEADER_BYTES, Doubt, without_placeholder};
+use self::connect::Layouts;
+pub use self::debezium::TrueNulls;
+pub use self::encodings::Encodings;
 use self::rows::{Cell, Row, Rows};
-pub use self::spelling::Decimals;
-use self::spelling::Spelling;
+use self::spelling::{Spelling, hex};
 use super::Envelope;
 use super::messages::{Message, Messages};
 use crate::format::csv::{Dialect, Record, value};
@@ -35,6 +38,26 @@ const TIMESTAMP: SqlType = SqlType::Timestamp(TimeZone::Without);
 
 /// Why a message is rejected.
 type Reason = String;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Rejection {
+    pub reason: Reason,
+    /// What to declare, if the message is sound, and it is the source that can't tell what it means. All its like would be
+    /// lost with it, so it is never skipped.
+    pub demand: Option<String>,
+}
+
+impl<T: Into<Reason>> From<T> for Rejection {
+    fn from(reason: T) -> Self {
+        Self { reason: reason.into(), demand: None }
+    }
+}
+
+impl Rejection {
+    fn after(self, words: &str) -> Self {
+        Self { reason: format!("{words} {}", self.reason), ..self }
+    }
+}
 
 /// Avro is translated to JSON first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,52 +82,60 @@ pub struct Rules {
     /// Each with the position of its column.
     pub metadata: Vec<(Metadata, usize)>,
     pub rounding: Rounding,
-    pub decimals: Option<Decimals>,
+    pub encodings: Encodings,
+    pub true_nulls: Option<TrueNulls>,
+    /// Whether a message's key must be its row's primary key.
+    pub checks_keys: bool,
 }
 
 pub struct Decoded {
     pub signed: RecordBatch,
-    /// The index of each row's message.
-    pub origins: Vec<usize>,
-    /// This and the next are by the message's index.
-    pub doubtful: BTreeMap<usize, Doubt>,
-    pub rejected: BTreeMap<usize, Reason>,
+    /// By the message's index.
+    pub rejected: BTreeMap<usize, Rejection>,
 }
 
 pub struct Decoder {
     rules: Rules,
     columns: Columns,
+    /// The `TIMESTAMP` columns, if the table reads them in another zone than UTC.
     local_columns: Vec<usize>,
-    /// How plain JSON writes each column.
-    spellings: Vec<Spelling>,
-    debezium: debezium::Schemas,
+    layouts: Layouts,
     record: Record,
 }
 
+/// The text of a key or a value, without any framing or wrapper, and Connect's schema for it.
+type Part<'a> = (Cow<'a, str>, Option<&'a str>);
+
 impl Rules {
-    /// Refuses columns that these messages could not fill rightly, in a cluster of this `version`.
-    pub fn check_columns(&self, table: &Relation, version: Version) -> Result<()> {
+    /// Refuses columns that these messages could not fill rightly.
+    pub fn check_columns(&self, table: &Relation) -> Result<()> {
         if self.envelope != Envelope::None && has_generated_key(table) {
-            return Err(Error::new(SqlState::INVALID_DEFINITION, "this envelope can't have a generated primary key")
-                .with_hint(
-                    "A deletion has nothing to compute it from. A plain column is filled from the message's key.",
+            let error = Error::new(SqlState::INVALID_DEFINITION, "this envelope can't have a generated primary key");
+            return Err(
+                error.with_hint("A deletion has nothing to compute it from. A plain column comes from the key.")
+            );
+        }
+        let mut defaulted = table.defaults().map(|(column, _)| column).filter(|&it| self.may_lack(it, table));
+        if let Some(column) = defaulted.find(|&column| table.has_default_of_sequence(column)) {
+            let what = format!("in a source, a sequence for column \"{}\"", table.schema.field(column).name());
+            let hint = "Declare it as a plain integer if the messages have it. To number them, use offset_column.";
+            return Err(Error::unsupported(what).with_hint(hint));
+        }
+        for field in table.schema.fields().iter().filter(|_| self.envelope == Envelope::Debezium) {
+            let to = SqlType::of_field(field);
+            if !debezium::is_understood(to.item().unwrap_or(&to)) {
+                let what = format!("Debezium's encoding of {to}, for column \"{}\",", field.name());
+                return Err(Error::unsupported(what).with_hint(
+                    "Leave the column out, or declare it as what Debezium sends: BOOLEAN, BYTEA or JSONB.",
                 ));
-        }
-        let name = |column: usize| table.schema.field(column).name();
-        if version >= Version::SECOND {
-            let mut defaulted = table.defaults().map(|(column, _)| column).filter(|&it| self.may_lack(it, table));
-            if let Some(column) = defaulted.find(|&column| table.has_default_of_sequence(column)) {
-                return Err(Error::unsupported(format!("in a source, a sequence for column \"{}\"", name(column)))
-                    .with_hint(
-                        "Declare it as a plain integer if the messages have it. To number them, use offset_column.",
-                    ));
             }
-        } else if let Some(column) = local_columns(table).next() {
-            // A node of the first release would fill it in UTC.
-            return Err(Error::unsupported("during an upgrade, a source with a TIMESTAMP and a time zone")
-                .with_hint(format!("Declare \"{}\" as TIMESTAMPTZ, or first SET TIME ZONE 'UTC'.", name(column))));
         }
-        if self.envelope == Envelope::Debezium { debezium::check_columns(table) } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Whether the primary key has a column that is filled from that part of a message.
+    pub fn is_keyed_by(&self, metadata: Metadata, table: &Relation) -> bool {
+        table.layout.iter().flat_map(|layout| &layout.key).any(|&column| self.metadata.contains(&(metadata, column)))
     }
 
     /// Whether a message may leave `column` to its default. CSV and Debezium have whole rows, and no default makes up a key.
@@ -116,12 +147,6 @@ impl Rules {
     }
 }
 
-/// The `TIMESTAMP` columns of a table that reads them in another zone than UTC.
-fn local_columns(table: &Relation) -> impl Iterator<Item = usize> {
-    let is_local = |column: &usize| SqlType::of_field(table.schema.field(*column)) == TIMESTAMP;
-    (0..table.schema.fields().len()).filter(move |column| !table.zone().is_utc() && is_local(column))
-}
-
 fn has_generated_key(table: &Relation) -> bool {
     table.layout.iter().flat_map(|layout| &layout.key).any(|&column| table.is_generated(column))
 }
@@ -129,11 +154,11 @@ fn has_generated_key(table: &Relation) -> bool {
 impl Decoder {
     pub fn new(table: Arc<Relation>, rules: Rules) -> Self {
         let columns = Columns::new(table, &rules);
+        let is_local = |column: &usize| !columns.table.zone().is_utc() && columns.types[*column] == TIMESTAMP;
         Self {
-            spellings: columns.types.iter().map(Spelling::plain).collect(),
-            debezium: debezium::Schemas::new(&columns.table, rules.decimals),
+            layouts: Layouts::new(rules.encodings.clone(), rules.envelope == Envelope::Debezium, &columns),
             record: Record::default(),
-            local_columns: local_columns(&columns.table).collect(),
+            local_columns: (0..columns.types.len()).filter(is_local).collect(),
             columns,
             rules,
         }
@@ -148,119 +173,123 @@ impl Decoder {
     ) -> Result<Decoded> {
         if let Some(registry) = &mut registry {
             let parts = messages.iter().flat_map(|it| [it.value, it.key.filter(|_| self.reads_keys())]);
-            let parts = Vec::from_iter(parts.flatten());
-            registry.learn(&parts).await?;
+            registry.learn(&Vec::from_iter(parts.flatten())).await?;
         }
-        computing(messages.len(), || {
+        let mut work = || {
             let mut rows = Rows::new(self.columns.table.clone(), messages.len());
-            let (mut rejected, mut doubtful) = (BTreeMap::new(), BTreeMap::new());
-            for (index, message) in messages.iter().enumerate() {
-                let push = |row: &Row, diff| rows.push(index, row, diff);
-                let outcome = match &registry {
-                    Some(registry) => self.read_avro(registry, message, push),
-                    None => self.read(message, message.key, push),
-                };
-                match outcome {
-                    Ok(doubt) => doubtful.extend(doubt.map(|doubt| (index, doubt))),
-                    Err(reason) => _ = rejected.insert(index, reason),
-                }
-            }
-            let converted = converting(rows.size_bytes(), || rows.convert(rejected, now, self.rules.rounding))?;
-            Ok(Decoded { doubtful, ..converted })
-        })
+            let mut read = |message, index| self.read(registry.as_deref(), message, index, &mut rows).err();
+            let rejected = messages.iter().zip(0..).filter_map(|(it, index)| Some((index, read(it, index)?))).collect();
+            let mismatch = other_key("its key is not its row's primary key", &self.columns);
+            converting(rows.size_bytes(), || rows.convert(rejected, &mismatch, now, self.rules.rounding))
+        };
+        // If that may take long, the runtime's other tasks move to another thread meanwhile.
+        if messages.len() <= MAX_BRIEF_MESSAGES { work() } else { tokio::task::block_in_place(work) }
     }
 
     fn reads_keys(&self) -> bool {
         self.rules.envelope != Envelope::None || self.rules.metadata.iter().any(|(it, _)| *it == Metadata::Key)
     }
 
-    /// Its key need not be in Avro.
-    fn read_avro(
-        &mut self,
-        registry: &Registry,
-        message: Message,
-        push: impl FnMut(&Row, i64),
-    ) -> Result<Option<Doubt>, Reason> {
-        let role = if self.rules.envelope == Envelope::Debezium { Role::Event } else { Role::Row };
-        let mut value = None;
-        if let Some(avro) = message.value.filter(|value| !value.is_empty()) {
-            let json = registry.translate(avro, role, &mut self.columns)?;
-            value = Some(json.ok_or("it does not start with a zero and the number of its schema")?);
-        }
-        let message = Message { value: value.as_deref().filter(|json| *json != "null").map(str::as_bytes), ..message };
-        let key = message.key.filter(|_| self.reads_keys()).unwrap_or_default();
-        let key_type = self.rules.metadata.iter().find(|it| it.0 == Metadata::Key).map(|it| &self.columns.types[it.1]);
-        let (is_stored, is_binary) = (key_type.is_some(), key_type == Some(&SqlType::Bytea));
-        // One that does not fit may be a binary number, which starts with a zero too.
-        match registry.translate(key, Role::Row, &mut self.columns) {
-            Ok(None) => self.read(message, message.key, push),
-            Err(_) if is_binary || !is_stored && message.value.is_some() => self.read(message, None, push),
-            Err(reason) => Err(reason),
-            Ok(Some(json)) if json == "null" => self.read(Message { key: None, ..message }, None, push),
-            Ok(Some(json)) => {
-                // For `key_column`, a string or bytes are as those that were sent without the framing.
-                let text = unquoted(&json);
-                let bytes = (is_binary && registry.is_bytes(key)).then(|| spelling::bytes_of(&text)).flatten();
-                let plain = bytes.as_deref().unwrap_or(text.as_bytes());
-                self.read(Message { key: Some(plain), ..message }, Some(json.as_bytes()), push)
-            }
-        }
+    /// `None` if it stands for nothing.
+    fn open<'a>(&mut self, avro: Option<&'a Registry>, part: &'a [u8], role: Role) -> Result<Option<Part<'a>>, Reason> {
+        let text = match (avro, avro::unframed(part)) {
+            (Some(registry), Some((id, bytes))) => return registry.translate(id, bytes, role, &mut self.columns),
+            // Confluent's serializer for JSON Schema has the same framing.
+            (None, Some((_, json @ ([b'{', .., b'}'] | [b'"', .., b'"'])))) => utf8(json)?,
+            (None, Some(_)) => return Err("it starts with a zero, as messages for format = 'avro' do".into()),
+            (_, None) => utf8(part)?,
+        };
+        let wrapped = (self.rules.syntax == Syntax::Json).then(|| connect::unwrapped(text, role, &mut self.columns));
+        let (text, schema) = wrapped.flatten().unwrap_or((Some(text), None));
+        Ok(text.map(|text| (text.into(), schema)))
     }
 
-    /// Gives `push` the message's rows with their counts, unless it fails. `key` is for what they lack of the primary key.
-    fn read<'a>(
+    /// Adds the rows of the message at `index`, unless it fails.
+    fn read(
         &mut self,
-        message: Message<'a>,
-        key: Option<&'a [u8]>,
-        mut push: impl FnMut(&Row, i64),
-    ) -> Result<Option<Doubt>, Reason> {
-        let (envelope, value) = (self.rules.envelope, message.value.filter(|value| !value.is_empty()));
-        let (mut row, mut doubt) = (self.columns.empty_row(), None);
-        let (diff, mut replaced) = match (envelope, value.map(utf8).transpose()?, self.rules.syntax) {
-            (Envelope::None, None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
-            (_, None, _) => (-1, None),
-            (Envelope::Debezium, Some(text), _) => {
-                let change = self.debezium.read_change(text, message.moves_key, &mut self.columns, &mut row)?;
-                doubt = change.doubt;
-                (change.diff, change.former_key)
+        avro: Option<&Registry>,
+        message: Message,
+        index: usize,
+        rows: &mut Rows,
+    ) -> Result<(), Rejection> {
+        let Rules { envelope, syntax, true_nulls, checks_keys, .. } = self.rules;
+        let value = message.value.filter(|value| !value.is_empty());
+        if avro.is_some() && value.is_some_and(|value| avro::unframed(value).is_none()) {
+            return Err("it does not start with a zero and the number of its schema".into());
+        }
+        let role = if envelope == Envelope::Debezium { Role::Event } else { Role::Row };
+        let value = value.map_or(Ok(None), |value| self.open(avro, value, role))?;
+        // A key need not be in Avro, or even text, unless it is used.
+        let key = message.key.filter(|_| self.reads_keys()).map_or(Ok(None), |key| self.open(avro, key, Role::Key));
+
+        let columns = &mut self.columns;
+        let (mut row, mut is_own) = (columns.empty_row(), false);
+        let (diff, former_key) = match (&value, envelope, syntax) {
+            (None, Envelope::None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
+            // Debezium follows each deletion with a tombstone, which matters only once compaction has removed the deletion.
+            (None, Envelope::Debezium, _) if !checks_keys || message.key.is_none() => return Ok(()),
+            (None, ..) if !checks_keys => return Err("it deletes by its key, which is not the primary key".into()),
+            (None, ..) => (-1, None),
+            (Some((text, _)), _, Syntax::Csv { delimiter }) => {
+                split(&mut self.record, text, delimiter, &columns.of_value, &mut row).map(|()| (1, None))?
             }
-            (_, Some(text), Syntax::Json) => {
-                self.columns.fill(&mut row, &object(text)?, &self.spellings).map(|()| (1, None))?
+            (Some((json, schema)), Envelope::Debezium, _) => {
+                let event = object(json)?;
+                is_own = debezium::is_own(&event);
+                let layout = self.layouts.of(*schema, is_own, columns)?;
+                debezium::read(&event, message.had_other_key, true_nulls, layout, columns, &mut row)?
             }
-            (_, Some(text), Syntax::Csv { delimiter }) => {
-                split(&mut self.record, text, delimiter, &self.columns.of_value, &mut row).map(|()| (1, None))?
+            (Some((json, schema)), ..) => {
+                let spellings = &self.layouts.of(*schema, false, columns)?.spellings;
+                columns.fill_from_value(&mut row, &object(json)?, spellings).map(|()| (1, None))?
             }
         };
+        let is_keyed_by = |metadata| self.rules.is_keyed_by(metadata, &columns.table);
+        if diff < 0
+            && (has_generated_key(&columns.table) || [Metadata::Offset, Metadata::Time].into_iter().any(is_keyed_by))
+        {
+            return Err("it deletes a row, but the primary key is generated, or is of one message alone".into());
+        }
         for &(metadata, column) in &self.rules.metadata {
-            row[column] = metadata.text(message, &self.columns.types[column], self.columns.table.zone())?.into();
-        }
-        if diff < 0 && has_generated_key(&self.columns.table) {
-            return Err("it deletes a row, but the primary key is generated".into());
-        }
-        if envelope != Envelope::None && !self.columns.has_key(&row) {
-            if let Some(key) = key {
-                self.read_key(utf8(key)?, &mut row)?;
+            let (to, zone) = (&columns.types[column], columns.table.zone());
+            let is_avro = metadata == Metadata::Key && avro.and(message.key).and_then(avro::unframed).is_some();
+            row[column] = match &key {
+                // A string or bytes are as those that were sent without the framing. A binary number starts with a zero too.
+                Ok(key) if is_avro => key.as_ref().map(|(json, schema)| match unquoted(json) {
+                    text if *to == SqlType::Bytea && !connect::is_of_bytes(*schema) => hex(text.as_bytes()).into(),
+                    text => text,
+                }),
+                Err(reason) if is_avro && *to != SqlType::Bytea => return Err(reason.into()),
+                _ => metadata.text(message, to, zone)?,
             }
-            // Debezium follows each deletion with a tombstone, even if messages are not keyed by the primary key.
-            if envelope == Envelope::Debezium && value.is_none() && !self.columns.has_key(&row) {
-                return Ok(None);
-            }
-            key.ok_or("it has no key, and its value lacks the primary key")?;
+            .into();
+        }
+
+        // The key fills what the row lacks of the primary key, and must agree with the rest.
+        let mut named = None;
+        let is_lacking = columns.message_key.iter().any(|&column| row[column].text().is_none());
+        if is_lacking || checks_keys && !columns.message_key.is_empty() && key != Ok(None) {
+            let key = key.as_ref().map(Option::as_ref).transpose();
+            let key = key.ok_or("it has no key, and its value lacks the primary key")?.map_err(Rejection::from);
+            let key = key.and_then(|key| self.read_key(key, is_own)).map_err(|it| match it.demand {
+                None if !is_lacking => other_key(&format!("its key can't be read: {}", it.reason), &self.columns),
+                _ => it,
+            })?;
+            self.columns.complete_key(&mut row, &key);
+            named = Some(key).filter(|_| checks_keys);
         }
         self.localize(&mut row)?;
-        if let Some(old) = &mut replaced {
-            self.localize(old)?;
-            for &column in &self.columns.primary_key {
-                if old[column].text().is_none() {
-                    old[column] = row[column].clone();
-                }
-            }
-            if self.columns.primary_key.iter().any(|&column| old[column] != row[column]) {
-                push(old, -1);
-            }
+        let mut others = [former_key, named];
+        for other in others.iter_mut().flatten() {
+            self.localize(other)?;
+            self.columns.complete_key(other, &row);
         }
-        push(&row, diff);
-        Ok(doubt)
+        let differs = |other: &Vec<Cell>| self.columns.primary_key.iter().any(|&it| other[it] != row[it]);
+        let [former_key, named] = others.map(|other| other.filter(differs));
+        former_key.iter().for_each(|old| rows.push(index, old, -1));
+        named.iter().for_each(|named| rows.require_key(index, named));
+        rows.push(index, &row, diff);
+        Ok(())
     }
 
     /// Gives each `TIMESTAMP` that names its zone the reading that the table takes for the same instant.
@@ -281,43 +310,57 @@ impl Decoder {
         Ok(())
     }
 
-    /// Fills what `row` lacks of the primary key from a message's key. A key of one column may be just its text.
-    fn read_key<'a>(&mut self, key: &'a str, row: &mut Row<'a>) -> Result<(), Reason> {
-        let columns = &mut self.columns;
-        let mut found = columns.empty_row();
+    /// A key of one column may be just its value.
+    fn read_key<'a>(&mut self, (key, schema): &'a Part, is_own: bool) -> Result<Vec<Cell<'a>>, Rejection> {
+        let (mut row, columns) = (self.columns.empty_row(), &mut self.columns);
         let is_object = key.trim_start().strip_prefix('{').is_some_and(|rest| rest.trim_start().starts_with('"'));
-        match (self.rules.syntax, &columns.primary_key[..]) {
+        let spellings = &self.layouts.of(*schema, is_own, columns)?.spellings;
+        match (self.rules.syntax, &columns.message_key[..]) {
             (Syntax::Csv { .. }, &[only]) if !key.starts_with('"') => {
-                found[only] = Cell::Text(key.trim_end_matches(['\r', '\n']).into());
+                row[only] = Cell::Text(key.trim_end_matches(['\r', '\n']).into());
             }
-            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, &mut found)?,
-            (Syntax::Json, &[only]) if !is_object => found[only] = Cell::Text(unquoted(key)),
-            _ if self.rules.envelope == Envelope::Debezium => self.debezium.read_key(key, columns, &mut found)?,
-            _ => columns.fill(&mut found, &object(key)?, &self.spellings)?,
-        }
-        for &column in &columns.primary_key {
-            // No default makes up a key.
-            if row[column].text().is_none() {
-                row[column] =
-                    if found[column] == Cell::Absent { Cell::Null } else { std::mem::take(&mut found[column]) };
+            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, &mut row)?,
+            (Syntax::Json, &[only]) if !is_object => {
+                let is_plain = matches!(spellings[only], Spelling::Text | Spelling::Json);
+                row[only] = match (!is_plain).then(|| serde_json::from_str(key)) {
+                    Some(Ok(value)) => spellings[only].text(value).map_err(|why| why.after("its key is"))?.into(),
+                    _ => Cell::Text(unquoted(key)),
+                };
+            }
+            _ => {
+                let values = object(key)?;
+                columns.fill(&mut row, &values, spellings)?;
+                let has_all = columns.message_key.iter().all(|&column| row[column].text().is_some());
+                if self.rules.checks_keys && !(has_all && values.0.len() == columns.message_key.len()) {
+                    return Err(other_key("its key has other columns than the primary key", columns));
+                }
             }
         }
-        Ok(())
+        Ok(row)
     }
+}
+
+fn other_key(reason: &str, columns: &Columns) -> Rejection {
+    let demand = format!(
+        "A message's key must be just the columns of the primary key, in the value's format. If it is not, but all the \
+        messages of a row are in one partition, and none deletes by its key alone, {}.",
+        columns.setting("message_key = 'other'")
+    );
+    Rejection { reason: reason.into(), demand: Some(demand) }
 }
 
 impl Metadata {
     fn text<'a>(self, message: Message<'a>, to: &SqlType, zone: &Zone) -> Result<Option<Cow<'a, str>>, Reason> {
         Ok(match self {
-            Self::Key if *to == SqlType::Bytea => message.key.map(|key| spelling::hex(key).into()),
+            Self::Key if *to == SqlType::Bytea => message.key.map(|key| hex(key).into()),
             Self::Key => message.key.map(utf8).transpose()?.map(Cow::Borrowed),
             Self::Partition => Some(message.partition.to_string().into()),
             Self::Offset => Some(message.offset.to_string().into()),
             Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
-            Self::Time if !zone.is_utc() => {
-                message.time_ms.map(|ms| (spelling::timestamp(ms.saturating_mul(1000)) + "+00").into())
+            Self::Time => {
+                let suffix = if zone.is_utc() { "" } else { "+00" };
+                message.time_ms.map(|ms| (spelling::timestamp(ms.saturating_mul(1000)) + suffix).into())
             }
-            Self::Time => message.time_ms.map(|ms| spelling::timestamp(ms.saturating_mul(1000)).into()),
         })
     }
 }
@@ -325,11 +368,6 @@ impl Metadata {
 /// The text of a key, which may be a string of JSON.
 fn unquoted(key: &str) -> Cow<'_, str> {
     key.starts_with('"').then(|| serde_json::from_str(key).ok()).flatten().map_or(key.into(), Cow::Owned)
-}
-
-/// Runs `work` on so many messages. If that may take long, the runtime's other tasks move to another thread meanwhile.
-fn computing<T>(messages: usize, work: impl FnOnce() -> T) -> T {
-    if messages <= MAX_BRIEF_MESSAGES { work() } else { tokio::task::block_in_place(work) }
 }
 
 fn utf8(bytes: &[u8]) -> Result<&str, Reason> {

@@ -5,19 +5,17 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use rdkafka::Offset;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::metadata::Metadata;
-use rdkafka::{Offset, TopicPartitionList};
 use sql::{Error, Result, SqlState};
 
-use super::{Context, FIRST_WAIT, TIMEOUT, Topic, UNDEFINED_TOPIC, is_harmless, native};
+use super::{Context, FIRST_WAIT, TIMEOUT, Topic, UNDEFINED_TOPIC, native, peek};
 
 const CLUSTER_NOTE: &str = "cluster_id";
 const TOPIC_NOTE: &str = "topic_id";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// Kafka's own default for `delete.retention.ms`.
-const USUAL_TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// What offsets are offsets in. Old brokers give neither id, and a connector of an earlier release has noted none.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -51,6 +49,9 @@ impl Origin {
     }
 }
 
+/// Which topic it is, and how many partitions it has.
+pub type Description = (Origin, i32);
+
 pub struct Inquiry {
     pub topic: Topic,
     consumer: BaseConsumer<Context>,
@@ -63,38 +64,25 @@ impl Inquiry {
         Ok(Self { topic, consumer })
     }
 
-    pub fn partitions(&self) -> Result<i32> {
-        Ok(self.metadata()?.topics()[0].partitions().len() as i32)
-    }
-
-    pub fn origin(&self) -> Result<Origin> {
-        self.origin_at(answering_broker(&self.metadata()?))
+    pub fn describe(&self) -> Result<Description> {
+        self.describe_at(answering_broker(&self.metadata()?))
     }
 
     /// As one broker knows it.
-    pub fn origin_at(&self, broker: i32) -> Result<Origin> {
+    pub fn describe_at(&self, broker: i32) -> Result<Description> {
         let client = self.consumer.client();
         let described = self.patiently(|wait| native::describe(client, broker, &self.topic.name, wait))?;
-        Ok(Origin { cluster_id: client.fetch_cluster_id(Duration::ZERO), topic_id: described.id })
+        let origin = Origin { cluster_id: client.fetch_cluster_id(Duration::ZERO), topic_id: described.id };
+        Ok((origin, described.partitions as i32))
     }
 
     /// The offset at which each of `partitions` has its `edge`, which is [`Offset::Beginning`] or [`Offset::End`].
     ///
     /// The library's `fetch_watermarks` won't do: if the leader changes between its two requests, it gives the end for both.
     pub fn offsets(&self, partitions: &[i32], edge: Offset) -> Result<BTreeMap<i32, i64>> {
-        if partitions.is_empty() {
-            return Ok(BTreeMap::new());
-        }
-        self.patiently(|wait| {
-            let mut wanted = TopicPartitionList::new();
-            partitions.iter().try_for_each(|&number| wanted.add_partition_offset(&self.topic.name, number, edge))?;
-            let found = self.consumer.offsets_for_times(wanted, wait)?;
-            let offsets = found.elements().into_iter().map(|it| match it.error().map(|()| it.offset())? {
-                Offset::Offset(offset) => Ok((it.partition(), offset)),
-                _ => Err(KafkaError::OffsetFetch(RDKafkaErrorCode::OffsetNotAvailable)),
-            });
-            offsets.collect()
-        })
+        let found =
+            self.patiently(|wait| native::edges(self.consumer.client(), &self.topic.name, partitions, edge, wait))?;
+        Ok(found.into_iter().map(|(partition, offset, _)| (partition, offset)).collect())
     }
 
     /// Fails unless all brokers name the same leader. One that is cut off from the controller goes on answering as the
@@ -128,32 +116,20 @@ impl Inquiry {
         })
     }
 
-    /// How long compaction keeps a deletion. `None` if the topic is not compacted. One whose settings we may not see is
-    /// taken to be compacted as usual.
-    pub fn tombstone_life(&self) -> Result<Option<Duration>> {
+    /// How long compaction keeps a deletion. If we may not see that, it is as `declared`. `None` if the topic is not
+    /// compacted, or nothing is declared.
+    pub fn tombstone_life(&self, declared: Option<Duration>) -> Result<Option<Duration>> {
+        let Some(declared) = declared else { return Ok(None) };
         let settings = self.settings()?;
         let life_ms = settings.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
         let is_compacted = settings.get("cleanup.policy").is_none_or(|policy| policy.contains("compact"));
-        Ok(is_compacted.then(|| life_ms.map_or(USUAL_TOMBSTONE_LIFE, Duration::from_millis)))
+        Ok(is_compacted.then(|| life_ms.map_or(declared, Duration::from_millis)))
     }
 
     /// Fails unless messages can be fetched. All else here needs only the right to describe the topic.
     pub fn require_readable(&self) -> Result<()> {
-        let fetch = || {
-            let mut wanted = TopicPartitionList::new();
-            wanted.add_partition_offset(&self.topic.name, 0, Offset::End)?;
-            self.consumer.assign(&wanted)?;
-            let began = Instant::now();
-            while began.elapsed() < TIMEOUT {
-                match self.consumer.poll(RETRY_PAUSE) {
-                    Some(Ok(_) | Err(KafkaError::PartitionEOF(_))) => return self.consumer.unassign(),
-                    Some(Err(error)) if !is_harmless(&error) => return Err(error),
-                    _ => {}
-                }
-            }
-            Err(KafkaError::NoMessageReceived)
-        };
-        fetch().map_err(|error| self.topic.failure(error))
+        let read = peek::read(&self.consumer, &self.topic.name, [(0, Offset::End)], |_| false);
+        read.and_then(|()| self.consumer.unassign()).map_err(|error| self.topic.failure(error))
     }
 
     /// A topic that has just been created takes a moment to be known to every broker.

@@ -11,8 +11,8 @@ pub struct Message<'a> {
     pub time_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
-    /// Whether it has the header by which Debezium marks the deletion of a row that gets another key.
-    pub moves_key: bool,
+    /// Whether it has the header by which Debezium marks the insertion of a row that has got another key.
+    pub had_other_key: bool,
 }
 
 #[derive(Default)]
@@ -21,39 +21,29 @@ pub struct Messages {
     entries: Vec<Entry>,
 }
 
-struct Entry {
-    partition: i32,
-    offset: i64,
-    epoch: Option<u32>,
-    time_ms: Option<i64>,
-    key: Option<Range<usize>>,
-    value: Option<Range<usize>>,
-    moves_key: bool,
-}
+/// A message without its key and its value, and where those are.
+type Entry = (Message<'static>, [Option<Range<usize>>; 2]);
 
 impl Messages {
-    pub fn push(&mut self, Message { partition, offset, epoch, time_ms, key, value, moves_key }: Message) {
+    pub fn push(&mut self, message: Message) {
         let mut copy = |part: &[u8]| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() - part.len()..self.bytes.len()
         };
-        let key = key.map(&mut copy);
-        let value = value.map(&mut copy);
-        self.entries.push(Entry { partition, offset, epoch, time_ms, key, value, moves_key });
+        let parts = [message.key, message.value].map(|part| part.map(&mut copy));
+        let Message { partition, offset, epoch, time_ms, had_other_key, .. } = message;
+        self.entries
+            .push((Message { partition, offset, epoch, time_ms, had_other_key, key: None, value: None }, parts));
     }
 
     pub fn get(&self, index: usize) -> Message<'_> {
-        let &Entry { partition, offset, epoch, time_ms, ref key, ref value, moves_key } = &self.entries[index];
-        let part = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
-        Message { partition, offset, epoch, time_ms, key: part(key), value: part(value), moves_key }
+        let (message, parts) = self.entries[index].clone();
+        let [key, value] = parts.map(|range| range.map(|range| &self.bytes[range]));
+        Message { key, value, ..message }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Message<'_>> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Message<'_>> {
         (0..self.len()).map(|index| self.get(index))
-    }
-
-    pub fn last(&self) -> Option<Message<'_>> {
-        Some(self.get(self.len().checked_sub(1)?))
     }
 
     pub fn len(&self) -> usize {
@@ -64,11 +54,7 @@ impl Messages {
     pub fn split_off(&mut self, count: usize) -> Self {
         let mut rest = Self::default();
         self.iter().skip(count).for_each(|message| rest.push(message));
-        self.truncate(count);
-        rest
-    }
-
-    pub fn truncate(&mut self, count: usize) {
         self.entries.truncate(count);
+        rest
     }
 }

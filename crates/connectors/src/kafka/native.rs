@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_char};
+use std::ptr::{null, null_mut};
 use std::time::Duration;
 
 use rdkafka::bindings::{self as c, rd_kafka_admin_op_t as Operation, rd_kafka_resp_err_t as Code};
@@ -16,6 +17,7 @@ use super::Context;
 pub struct Description {
     /// Not every broker gives its topics one.
     pub id: Option<String>,
+    pub partitions: usize,
     /// By partition, of those that have one.
     pub leaders: BTreeMap<i32, i32>,
 }
@@ -40,11 +42,11 @@ pub fn leader_epoch(message: &BorrowedMessage) -> Option<u32> {
 
 /// The wrapper's own way panics at a name that is not UTF-8.
 pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
-    let mut headers = std::ptr::null_mut();
+    let mut headers = null_mut();
     // SAFETY: The message is alive, and owns its headers.
     unsafe {
         succeeded(c::rd_kafka_message_headers(message.ptr(), &mut headers)).is_ok()
-            && succeeded(c::rd_kafka_header_get_last(headers, name.as_ptr(), &mut std::ptr::null(), &mut 0)).is_ok()
+            && succeeded(c::rd_kafka_header_get_last(headers, name.as_ptr(), &mut null(), &mut 0)).is_ok()
     }
 }
 
@@ -56,18 +58,9 @@ pub fn broker_of(message: &BorrowedMessage) -> i32 {
 
 /// The one among `count` that Java's clients choose for `key`.
 pub fn partition_of(key: &[u8], count: i32) -> i32 {
-    use std::ptr::{null, null_mut};
+    let start = key.as_ptr().cast();
     // SAFETY: It reads only the key, and divides by the count.
-    unsafe {
-        c::rd_kafka_msg_partitioner_murmur2(
-            null(),
-            key.as_ptr().cast(),
-            key.len(),
-            count.max(1),
-            null_mut(),
-            null_mut(),
-        )
-    }
+    unsafe { c::rd_kafka_msg_partitioner_murmur2(null(), start, key.len(), count.max(1), null_mut(), null_mut()) }
 }
 
 /// Where a partition ended, by the broker that answered the last fetch.
@@ -80,15 +73,19 @@ pub fn fetched_end(client: &Client<Context>, topic: &str, partition: i32) -> Kaf
     Ok(end)
 }
 
-/// Where each of `partitions` ends for readers of committed messages, and the epoch of the leader that says so.
-pub fn ends(
+/// Where each of `partitions` has its `edge`, at the client's isolation level, and the epoch of the leader that says so.
+pub fn edges(
     client: &Client<Context>,
     topic: &str,
     partitions: &[i32],
+    edge: Offset,
     wait: Duration,
 ) -> KafkaResult<Vec<(i32, i64, Option<u32>)>> {
+    if partitions.is_empty() {
+        return Ok(Vec::new());
+    }
     let mut list = TopicPartitionList::new();
-    partitions.iter().try_for_each(|&partition| list.add_partition_offset(topic, partition, Offset::End))?;
+    partitions.iter().try_for_each(|&partition| list.add_partition_offset(topic, partition, edge))?;
     // SAFETY: The client and the list are alive.
     succeeded(unsafe { c::rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), wait.as_millis() as i32) })?;
     let ends = list.elements().into_iter().enumerate().map(|(index, it)| {
@@ -126,13 +123,18 @@ pub fn describe(client: &Client<Context>, broker: i32, topic: &str, wait: Durati
         let id = c::rd_kafka_TopicDescription_topic_id(topic);
         let has_id = c::rd_kafka_Uuid_most_significant_bits(id) | c::rd_kafka_Uuid_least_significant_bits(id) != 0;
         let mut leaders = BTreeMap::new();
-        for partition in listed(|count| c::rd_kafka_TopicDescription_partitions(topic, count)) {
+        let partitions = listed(|count| c::rd_kafka_TopicDescription_partitions(topic, count));
+        for &partition in &partitions {
             let leader = c::rd_kafka_TopicPartitionInfo_leader(partition);
             if !leader.is_null() {
                 leaders.insert(c::rd_kafka_TopicPartitionInfo_partition(partition), c::rd_kafka_Node_id(leader));
             }
         }
-        Ok(Description { id: has_id.then(|| text(c::rd_kafka_Uuid_base64str(id))), leaders })
+        Ok(Description {
+            id: has_id.then(|| text(c::rd_kafka_Uuid_base64str(id))),
+            partitions: partitions.len(),
+            leaders,
+        })
     }
 }
 

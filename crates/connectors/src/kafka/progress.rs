@@ -84,7 +84,7 @@ pub fn create(topic: &Topic, copies: i32, settings: &BTreeMap<String, String>) -
     // It takes a moment to get a leader. The next request says so if it never does.
     let began = Instant::now();
     let inquiry = Inquiry::new(topic.clone())?;
-    let is_led = || inquiry.partitions().and_then(|_| inquiry.offsets(&[PARTITION], Offset::End)).is_ok();
+    let is_led = || inquiry.describe().and_then(|_| inquiry.offsets(&[PARTITION], Offset::End)).is_ok();
     while !is_led() && began.elapsed() < TIMEOUT {
         std::thread::sleep(TIMEOUT / 100);
     }

@@ -6,7 +6,7 @@
 mod check;
 mod compaction;
 mod epoch;
-mod long_arrays;
+mod order;
 mod partition;
 mod place;
 mod reader;
@@ -23,14 +23,15 @@ use sql::{Catalog, Connector, Error, Relation, Result, SqlState};
 
 pub use self::check::check;
 use self::compaction::is_older;
+use self::order::Order;
 use self::partition::Partition;
 use self::reader::{Reader, Stretch};
 use self::settings::Settings;
-use super::decode::{Decoded, Decoder};
-use super::inquiry::{Inquiry, Origin};
+use super::UNREACHABLE;
+use super::decode::{Decoded, Decoder, Rejection};
+use super::inquiry::{Description, Inquiry, Origin};
 use super::messages::Messages;
 use super::thread::OnThread;
-use super::{Envelope, UNREACHABLE};
 use crate::task::{Failure, Progress, Task};
 use crate::writer::Rejected;
 
@@ -79,7 +80,6 @@ struct Source<'a> {
     table: Arc<Relation>,
     settings: Settings,
     decoder: Decoder,
-    accepted: long_arrays::Accepted,
     origin: Origin,
     asking: OnThread<Arc<Inquiry>>,
     reader: Reader,
@@ -95,8 +95,7 @@ struct Source<'a> {
 
 /// What the brokers say of the topic.
 struct Survey {
-    origin: Origin,
-    partitions: i32,
+    description: Description,
     /// Of those that are being read.
     ends: Offsets,
     /// How far they had been read before.
@@ -110,22 +109,25 @@ fn start_over(error: Error) -> Failure {
     Failure::Stop(error.with_hint("What was read is no longer a part of it. Drop the source, and create it again."))
 }
 
+fn stop_at(partition: i32, offset: i64, Rejection { reason, demand }: &Rejection) -> Failure {
+    let message = format!("the message at offset {offset} of partition {partition} can't be read: {reason}");
+    let hint = demand.as_deref().unwrap_or("To go on without it, SET (on_error = 'skip').");
+    Failure::Stop(Error::new(SqlState::DATA_EXCEPTION, message).with_hint(format!("{hint} Then RESUME the source.")))
+}
+
 impl<'a> Source<'a> {
     async fn start(task: &'a Task) -> Result<Self, Failure> {
         let table = task.table()?;
         let settings = Settings::of(&task.options, &table)?;
         let inquiry = Arc::new(Inquiry::new(settings.topic.clone())?);
         let asking = OnThread::new("kafka-ask", inquiry.clone())?;
-        let has_deletions = settings.rules.envelope != Envelope::None;
-        let ask = move |it: &mut Arc<Inquiry>| {
-            Ok((it.origin()?, it.partitions()?, if has_deletions { it.tombstone_life()? } else { None }))
-        };
-        let (origin, count, tombstone_life) = asking.call(ask).await?;
-        let noted = Origin::noted(&task.connector.notes);
-        noted.check(&origin, &settings.topic.name).map_err(start_over)?;
+        let life = settings.tombstone_life;
+        let ask = move |it: &mut Arc<Inquiry>| Ok((it.describe()?, it.tombstone_life(life)?));
+        let ((origin, count), tombstone_life) = asking.call(ask).await?;
+        Origin::noted(&task.connector.notes).check(&origin, &settings.topic.name).map_err(start_over)?;
+        let order = Order::of(&task.connector, &settings, &table);
         let mut source = Self {
-            accepted: long_arrays::Accepted::default(),
-            reader: Reader::new(inquiry, origin.clone(), task.node.memory().limit_bytes())?,
+            reader: Reader::new(inquiry, origin.clone(), order, task.node.memory().limit_bytes())?,
             decoder: Decoder::new(table.clone(), settings.rules.clone()),
             partitions: BTreeMap::new(),
             unreached: VecDeque::new(),
@@ -162,25 +164,24 @@ impl<'a> Source<'a> {
 
     fn survey(&mut self) -> impl Future<Output = Result<Survey>> + use<> {
         let read = Offsets::from_iter(self.partitions.iter().map(|(&number, it)| (number, it.next_offset())));
-        let asks_settings =
-            self.settings.rules.envelope != Envelope::None && self.settings_asked.elapsed() > SETTINGS_SPACING;
+        let asks_settings = self.settings_asked.elapsed() > SETTINGS_SPACING;
         if asks_settings {
             self.settings_asked = Instant::now();
         }
+        let life = self.settings.tombstone_life;
         self.asking.call(move |inquiry| {
             Ok(Survey {
-                partitions: inquiry.partitions()?,
                 ends: inquiry.offsets(&Vec::from_iter(read.keys().copied()), Offset::End)?,
-                origin: inquiry.origin()?,
-                tombstone_life: asks_settings.then(|| inquiry.tombstone_life()).transpose()?,
+                description: inquiry.describe()?,
+                tombstone_life: asks_settings.then(|| inquiry.tombstone_life(life)).transpose()?,
                 read,
             })
         })
     }
 
     async fn take(&mut self, survey: Survey, began: SystemTime) -> Result<(), Failure> {
-        let name = &self.settings.topic.name;
-        self.origin.check(&survey.origin, name).map_err(start_over)?;
+        let (name, (origin, count)) = (&self.settings.topic.name, survey.description);
+        self.origin.check(&origin, name).map_err(start_over)?;
         // Opening it again shows whether that lasts.
         if let Some((number, _)) = survey.ends.iter().find(|(number, end)| survey.read.get(number) > Some(end)) {
             let message = format!("partition {number} of topic \"{name}\" has become shorter");
@@ -189,7 +190,7 @@ impl<'a> Source<'a> {
         self.tombstone_life = survey.tombstone_life.unwrap_or(self.tombstone_life);
         self.unreached.truncate(MAX_UNREACHED_SURVEYS);
         self.unreached.push_back((began, survey.ends));
-        self.open_partitions(survey.partitions).await
+        self.open_partitions(count).await
     }
 
     async fn write(&mut self, number: i32, stretch: Stretch) -> Result<(), Failure> {
@@ -199,59 +200,29 @@ impl<'a> Source<'a> {
         let mut gap = self.compacted_gap(number, &stretch)?;
         let mut unwritten = vec![stretch];
         while let Some(mut stretch) = unwritten.pop() {
-            let decoded = self.decode(number, &stretch.messages).await;
-            // Defaults and generated columns can make rows far larger than their messages.
-            let is_too_much = match &decoded {
-                Ok(decoded) => decoded.signed.get_array_memory_size() > MAX_WRITE_BYTES,
-                Err(error) => error.sqlstate == SqlState::OUT_OF_MEMORY,
+            let (decoded, count) = (self.decode(&stretch.messages).await, stretch.messages.len());
+            let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
+            let stops = |(_, it): &(&usize, &Rejection)| self.settings.stops_on_error || it.demand.is_some();
+            let stop = decoded.iter().flat_map(|it| &it.rejected).find(stops);
+            let cut = match (&decoded, stop) {
+                // Defaults and generated columns can make rows far larger than their messages.
+                (Ok(it), _) if count > 1 && it.signed.get_array_memory_size() > MAX_WRITE_BYTES => count / 2,
+                (Err(error), _) if count > 1 && error.sqlstate == SqlState::OUT_OF_MEMORY => count / 2,
+                (_, Some((0, rejection))) if stretch.messages.get(0).offset <= partition.next_offset() => {
+                    partition.flush().await?;
+                    return Err(stop_at(number, partition.next_offset(), rejection));
+                }
+                (_, Some((&index, _))) => index,
+                (_, None) => {
+                    partition.send(self.task, &self.table, stretch, decoded?, gap.take()).await?;
+                    continue;
+                }
             };
-            if is_too_much && stretch.messages.len() > 1 {
-                let messages = stretch.messages.split_off(stretch.messages.len() / 2);
-                let next_offset = std::mem::replace(&mut stretch.next_offset, messages.get(0).offset);
-                unwritten.extend([Stretch { messages, next_offset }, stretch]);
-            } else {
-                self.write_decoded(number, stretch, decoded?, gap.take()).await?;
-            }
+            let messages = stretch.messages.split_off(cut);
+            let next_offset = std::mem::replace(&mut stretch.next_offset, messages.get(0).offset);
+            unwritten.extend([Stretch { messages, next_offset }, stretch]);
         }
         Ok(())
-    }
-
-    async fn write_decoded(
-        &mut self,
-        number: i32,
-        stretch: Stretch,
-        mut decoded: Decoded,
-        gap: Option<Rejected>,
-    ) -> Result<(), Failure> {
-        let Stretch { mut messages, mut next_offset } = stretch;
-        // An enum may have gained a label, which this node has yet to hear of.
-        if !decoded.rejected.is_empty() && self.follow_table(&*self.task.node.catalog().await?)? {
-            decoded = self.decode(number, &messages).await?;
-        }
-        let mut stop = None;
-        while let Some((index, reason)) = self.settings.stops_on_error.then(|| decoded.rejected.pop_first()).flatten() {
-            next_offset = messages.get(index).offset;
-            messages.truncate(index);
-            decoded = self.decode(number, &messages).await?;
-            let message = format!("the message at offset {next_offset} of partition {number} can't be read: {reason}");
-            stop = Some(Error::new(SqlState::DATA_EXCEPTION, message));
-        }
-        let Decoded { signed, rejected, .. } = decoded;
-        let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
-        if next_offset > partition.next_offset() {
-            let rejected = rejected.into_iter().map(|(index, reason)| {
-                let message = messages.get(index);
-                let bytes = message.value.or(message.key).unwrap_or_default().to_vec();
-                Rejected { position: format!("{number}:{}", message.offset), bytes, reason }
-            });
-            let rows = Vec::from_iter((signed.num_rows() > 0).then(|| (self.table.clone(), signed)));
-            partition
-                .send(self.task, messages.last(), next_offset, rows, gap.into_iter().chain(rejected).collect())
-                .await?;
-        }
-        let Some(error) = stop else { return Ok(()) };
-        partition.flush().await?;
-        Err(Failure::Stop(error.with_hint("To go on without it, SET (on_error = 'skip') and RESUME the source.")))
     }
 
     /// Stops the source, or gives what to record, if `stretch` lacks an offset that may have held a deletion.
@@ -277,7 +248,7 @@ impl<'a> Source<'a> {
         if self.settings.stops_on_gap {
             return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(
                 "Drop the source, and create it again. To go on, perhaps with rows that were deleted, SET (on_gap = 'skip') \
-                and RESUME it.",
+                and RESUME it. If the user may not describe the topic's settings, SET (delete_retention_ms = N) to its own.",
             )));
         }
         partition.was_complete_at(SystemTime::now());
@@ -295,20 +266,15 @@ impl<'a> Source<'a> {
         Ok(true)
     }
 
-    async fn decode(&mut self, number: i32, messages: &Messages) -> Result<Decoded> {
+    async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
         let node = &self.task.node;
         self.follow_table(&node.known_catalog())?;
-        let mut decoded = self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await?;
-        if self.settings.rules.envelope != Envelope::Debezium {
+        let decoded = self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await?;
+        // An enum may have gained a label, which this node has yet to hear of.
+        if decoded.rejected.is_empty() || !self.follow_table(&*node.catalog().await?)? {
             return Ok(decoded);
         }
-        let long_columns = long_arrays::note_long_columns(self.task, &self.table, &decoded.signed).await?;
-        if !decoded.doubtful.is_empty() {
-            self.partitions.get_mut(&number).expect("only open partitions are read").flush().await?;
-            let before = node.read(None).await?;
-            long_arrays::reject_doubtful(&mut decoded, &self.table, &before, &long_columns, &mut self.accepted).await?;
-        }
-        Ok(decoded)
+        self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await
     }
 
     /// Nothing is known of the topic from `in_doubt_since` on.

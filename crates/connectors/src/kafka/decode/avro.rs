@@ -11,11 +11,11 @@ use std::fmt::{self, Write};
 use arrow::datatypes::IntervalMonthDayNano;
 use sql::{SqlType, Zone, print};
 
-pub use self::registry::Registry;
+pub use self::registry::{Registry, unframed};
 use self::schema::{Content, Schema, Type};
 use super::Reason;
 use super::columns::Columns;
-use super::spelling::{INFINITE_DAYS, INFINITY, MINUS_INFINITE_DAYS, MINUS_INFINITY, Unit, decimal};
+use super::spelling::{Unit, decimal};
 
 /// A null takes no bytes, so a short message could have an array of any length. Its JSON may be this many times as long,
 const MAX_GROWTH: usize = 1024;
@@ -30,11 +30,10 @@ pub enum Role {
     /// One of Debezium's, which has rows in it.
     Event,
     Row,
+    Key,
     /// A number of any type but the next.
     Number,
     Double,
-    /// A date, a time, a timestamp or an interval.
-    Time,
     Other,
 }
 
@@ -66,7 +65,7 @@ impl<'a> Translation<'a> {
                 [1] => self.json.push_str("true"),
                 _ => return Err("it has a boolean that is neither true nor false".into()),
             },
-            Type::Integer => self.integer().map(|number| _ = write!(self.json, "{number}"))?,
+            Type::Integer(_) => self.integer().map(|number| _ = write!(self.json, "{number}"))?,
             Type::Float => match f32::from_le_bytes(self.fixed()?) {
                 real if role == Role::Double => self.float(real.into(), role, |it| print::double(it, real.into())),
                 real => self.float(real.into(), role, |json| print::real(json, real)),
@@ -75,26 +74,19 @@ impl<'a> Translation<'a> {
                 let double = f64::from_le_bytes(self.fixed()?);
                 self.float(double, role, |json| print::double(json, double));
             }
-            Type::String => self.string()?,
+            Type::String => self.text().map(|text| self.put_string(text))?,
             &Type::Bytes(length, content) => self.bytes(length, content)?,
-            Type::Date => self.integer().and_then(|days| self.date(days))?,
-            Type::Days => match self.integer()? {
-                days if role != Role::Time => _ = write!(self.json, "{days}"),
-                INFINITE_DAYS => self.put_string("infinity"),
-                MINUS_INFINITE_DAYS => self.put_string("-infinity"),
-                days => self.date(days)?,
-            },
-            &Type::Time(unit) => self.integer().map(|count| self.quoted(|json| time(json, count, unit)))?,
+            Type::Date => {
+                let days = self.integer()?.try_into().map_err(|_| "it has an int of more than 32 bits")?;
+                self.quoted(|json| print::date(json, days));
+            }
+            &Type::Time(unit) => {
+                let count = self.integer()?;
+                self.put_string(&unit.time(count).unwrap_or_else(|_| format!("{count} (out of range)")));
+            }
             &Type::Timestamp { unit, is_local } => {
                 self.integer().map(|count| self.quoted(|json| timestamp(json, count, unit, is_local)))?;
             }
-            &Type::Count { unit, is_timestamp } => match self.integer()? {
-                count if role != Role::Time || !(MINUS_INFINITY + 1..INFINITY).contains(&count) => {
-                    _ = write!(self.json, "{count}");
-                }
-                count if is_timestamp => self.quoted(|json| timestamp(json, count, unit, true)),
-                count => self.quoted(|json| time(json, count, unit)),
-            },
             Type::Enum(symbols) => self.one_of(symbols).map(|symbol| self.put_string(symbol))?,
             Type::Union(variants) => self.one_of(variants).and_then(|&it| self.value(it, role, depth + 1))?,
             &Type::Array(items) => self.blocks(['[', ']'], |it| it.value(items, role, depth + 1))?,
@@ -116,10 +108,9 @@ impl<'a> Translation<'a> {
 
     /// The entry at `index` of an object that has the role `outer`.
     fn entry(&mut self, key: &str, index: usize, of_type: usize, outer: Role, depth: usize) -> Result<(), Reason> {
-        let column = (outer == Role::Row).then(|| self.columns.position(key, index)).flatten();
-        let role = match column.map(|column| &self.columns.types[column]).map(|to| to.item().unwrap_or(to)) {
+        let column = matches!(outer, Role::Row | Role::Key).then(|| self.columns.position(key, index)).flatten();
+        let role = match column.map(|column| self.columns.item_type(column)) {
             Some(SqlType::Float64) => Role::Double,
-            Some(SqlType::Date | SqlType::Time | SqlType::Timestamp(_) | SqlType::Interval) => Role::Time,
             Some(to) if to.is_numeric() => Role::Number,
             _ if outer == Role::Event && matches!(key, "before" | "after") => Role::Row,
             _ => Role::Other,
@@ -154,7 +145,7 @@ impl<'a> Translation<'a> {
     fn float(&mut self, value: f64, role: Role, shortest: impl FnOnce(&mut String) -> fmt::Result) {
         if !value.is_finite() {
             self.quoted(shortest);
-        } else if matches!(role, Role::Number | Role::Row) && value.fract() == 0.0 {
+        } else if matches!(role, Role::Number | Role::Key) && value.fract() == 0.0 {
             _ = write!(self.json, "{value:.0}");
         } else {
             _ = shortest(&mut self.json);
@@ -186,16 +177,6 @@ impl<'a> Translation<'a> {
             }
         }
         Ok(())
-    }
-
-    fn date(&mut self, days: i64) -> Result<(), Reason> {
-        let days = days.try_into().map_err(|_| "it has an int of more than 32 bits")?;
-        self.quoted(|json| print::date(json, days));
-        Ok(())
-    }
-
-    fn string(&mut self) -> Result<(), Reason> {
-        self.text().map(|text| self.put_string(text))
     }
 
     fn put_string(&mut self, text: &str) {
@@ -244,15 +225,6 @@ impl<'a> Translation<'a> {
     fn take(&mut self, length: Option<usize>) -> Result<&'a [u8], Reason> {
         let length = if let Some(length) = length { length } else { self.integer()?.try_into().unwrap_or(usize::MAX) };
         Ok(self.rest.split_off(..length).ok_or(TOO_SHORT)?)
-    }
-}
-
-fn time(text: &mut String, count: i64, unit: Unit) -> fmt::Result {
-    match unit.micros(count) {
-        Ok(micros @ 0..) => print::clock(text, micros.unsigned_abs()),
-        // MySQL's times are durations.
-        Ok(micros) => write!(text, "-").and_then(|()| print::clock(text, micros.unsigned_abs())),
-        Err(_) => write!(text, "{count} (out of range)"),
     }
 }
 

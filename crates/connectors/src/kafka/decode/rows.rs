@@ -1,15 +1,15 @@
 //! Gathers the texts of rows, and has their table convert and check them as it does a file's. The rows keep their order.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringBuilder, UInt32Array};
 use arrow::compute::{interleave_record_batch, take_record_batch};
 use node::Time;
-use sql::{DIFF, Relation, Result, Rounding, SqlState};
+use sql::{DIFF, Identity, Relation, Result, Rounding, SqlState};
 
-use super::{Decoded, Reason};
+use super::{Decoded, Rejection};
 
 /// What a message says of one column.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -44,6 +44,8 @@ pub struct Rows {
     origins: Vec<usize>,
     /// The rows' numbers, by the columns whose defaults they need.
     by_defaults: BTreeMap<Vec<usize>, Vec<u32>>,
+    /// The numbers of the deletions that must have the key of the row after them.
+    witnesses: BTreeSet<usize>,
 }
 
 impl Rows {
@@ -54,6 +56,7 @@ impl Rows {
             diffs: Vec::with_capacity(capacity),
             origins: Vec::with_capacity(capacity),
             by_defaults: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
             table,
         }
     }
@@ -66,12 +69,25 @@ impl Rows {
         self.origins.push(message);
     }
 
+    /// Has the next row's message rejected unless the table takes `key` for that row's, however each is spelled.
+    pub fn require_key(&mut self, message: usize, key: &Row) {
+        self.witnesses.insert(self.diffs.len());
+        self.push(message, key, -1);
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.texts.iter().map(|texts| texts.values_slice().len() + size_of_val(texts.offsets_slice())).sum()
     }
 
-    /// A message is added to the `rejected` if the table refuses any of its rows, and then gives none.
-    pub fn convert(mut self, mut rejected: BTreeMap<usize, Reason>, now: Time, rounding: Rounding) -> Result<Decoded> {
+    /// A message is added to the `rejected` if the table refuses any of its rows, and then gives none. So it is,
+    /// as a `mismatch`, if its keys differ. That stops the source.
+    pub fn convert(
+        mut self,
+        mut rejected: BTreeMap<usize, Rejection>,
+        mismatch: &Rejection,
+        now: Time,
+        rounding: Rounding,
+    ) -> Result<Decoded> {
         let names = self.table.schema.fields().iter().map(|field| field.name().as_str()).chain([DIFF]);
         let texts = self.texts.iter_mut().map(|texts| Arc::new(texts.finish()) as ArrayRef);
         let all = RecordBatch::try_from_iter(names.zip(texts.chain([Arc::new(Int64Array::from(self.diffs)) as _])))?;
@@ -88,7 +104,10 @@ impl Rows {
                     (Ok(signed), _) => parts.push((signed, numbers)),
                     (Err(error), _) if error.sqlstate == SqlState::OUT_OF_MEMORY => return Err(error),
                     (Err(error), &[only]) => {
-                        rejected.insert(self.origins[only as usize], error.message.replacen("row 0", "the message", 1));
+                        let refusal = error.message.replacen("row 0", "the message", 1).into();
+                        let rejection =
+                            if self.witnesses.remove(&(only as usize)) { mismatch.clone() } else { refusal };
+                        rejected.insert(self.origins[only as usize], rejection);
                     }
                     (Err(_), _) => {
                         let (early, late) = numbers.split_at(numbers.len() / 2);
@@ -111,7 +130,14 @@ impl Rows {
                 interleave_record_batch(&batches, &Vec::from_iter(kept.filter_map(|(place, _)| place)))?
             }
         };
-        self.origins.retain(|message| !rejected.contains_key(message));
-        Ok(Decoded { signed, origins: self.origins, doubtful: BTreeMap::new(), rejected })
+        if !self.witnesses.is_empty() {
+            let keys = Identity::new(&self.table)?.of(&signed)?;
+            let kept = Vec::from_iter((0..all.num_rows()).filter(|&it| !rejected.contains_key(&self.origins[it])));
+            let differs =
+                |&(row, it): &(usize, usize)| self.witnesses.contains(&it) && keys.row(row) != keys.row(row + 1);
+            let differing = kept.into_iter().enumerate().filter(differs);
+            rejected.extend(differing.map(|(_, number)| (self.origins[number], mismatch.clone())));
+        }
+        Ok(Decoded { signed, rejected })
     }
 }

@@ -7,9 +7,9 @@ use std::borrow::Cow;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
 use serde_json::value::RawValue;
-use sql::{SqlType, print};
+use sql::print;
 
-use super::Reason;
+use super::{Reason, Rejection};
 use crate::format::json::text_of;
 
 /// No column holds a longer number, and printing one takes quadratic time.
@@ -17,21 +17,15 @@ const MAX_DECIMAL_BYTES: usize = 1024;
 /// Up to here a float tells whole numbers apart.
 const MAX_EXACT_COUNT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// Debezium's counts for PostgreSQL's infinite timestamps, in any unit. Newer releases may give the ends of the range instead.
-pub const INFINITY: i64 = 9_223_372_036_825_200_000;
-pub const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
+const INFINITY: i64 = 9_223_372_036_825_200_000;
+const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
 /// The same for dates.
-pub const INFINITE_DAYS: i64 = 2_146_033_979;
-pub const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
-
-/// What the strings in a decimal column are, in Debezium's messages that have no schema.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Decimals {
-    Base64,
-    Text,
-}
+const INFINITE_DAYS: i64 = 2_146_033_979;
+const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Unit {
+    Seconds,
     Millis,
     Micros,
     Nanos,
@@ -48,10 +42,10 @@ pub enum Spelling {
     Array(Box<Spelling>),
     /// A string in base64.
     Bytes,
+    Hex,
     /// A string with the unscaled number's bytes in base64, or an object with that and its own scale.
     Decimal {
         scale: i32,
-        is_certain: bool,
     },
     /// A number, counted from 1970.
     Days,
@@ -63,20 +57,14 @@ pub enum Spelling {
     Zoneless(Box<Spelling>),
     /// One that is not understood, so only null can be read.
     Unknown,
+    /// A count is rejected, or an encoded string where the inner one is for such. That reads any other value.
+    Undeclared(Box<Spelling>, Rejection),
 }
 
 impl Spelling {
-    pub fn plain(to: &SqlType) -> Self {
-        match to {
-            SqlType::Json | SqlType::Jsonb => Self::Json,
-            SqlType::Array(item) => Self::Array(Self::plain(item).into()),
-            _ => Self::Text,
-        }
-    }
-
     /// A failure goes on from "the column has ...".
     #[inline]
-    pub fn text<'a>(&self, value: &'a RawValue) -> Result<Option<Cow<'a, str>>, Reason> {
+    pub fn text<'a>(&self, value: &'a RawValue) -> Result<Option<Cow<'a, str>>, Rejection> {
         let json = value.get();
         if *self == Self::Json && json != "null" {
             return Ok(Some(json.into()));
@@ -87,10 +75,21 @@ impl Spelling {
         }
     }
 
-    fn respelled(&self, json: &str, text: &str) -> Result<Option<String>, Reason> {
+    fn respelled(&self, json: &str, text: &str) -> Result<Option<String>, Rejection> {
         let count = json.parse::<i64>().ok();
         Ok(Some(match (self, json.as_bytes()[0], count) {
             (Self::Unknown, ..) => return Err("a value in an encoding that is not understood".into()),
+            (Self::Undeclared(inner, rejection), first, _) => {
+                let is_encoded = match **inner {
+                    Self::Bytes => first == b'"',
+                    Self::Decimal { .. } => first == b'"' && bytes_of(text).is_some(),
+                    _ => matches!(first, b'-' | b'0'..=b'9'),
+                };
+                if is_encoded {
+                    return Err(rejection.clone().after(&format!("{json:.100},")));
+                }
+                return inner.respelled(json, text);
+            }
             (Self::Zoneless(inner), ..) => {
                 let respelled = inner.respelled(json, text)?;
                 let text = respelled.as_deref().unwrap_or(text);
@@ -99,12 +98,8 @@ impl Spelling {
             (Self::Array(items), b'[', _) => items.array(json)?,
             (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),
             (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
-            (&Self::Decimal { scale, is_certain }, b'"', _) => match bytes_of(text) {
-                Some(_) if !is_certain && text.parse::<f64>().is_ok() => {
-                    return Err(format!(
-                        "\"{text:.100}\", which is both a number and base64; set the option decimals to 'text' or 'base64'"
-                    ));
-                }
+            (Self::Hex, b'"', _) => format!("\\x{text}"),
+            (&Self::Decimal { scale }, b'"', _) => match bytes_of(text) {
                 Some(bytes) => decimal(&bytes, scale)?,
                 None => return Ok(None),
             },
@@ -121,13 +116,8 @@ impl Spelling {
             }
             (Self::Timestamp(_), b'"', _) => return Ok(without_signed_year(text)),
             (Self::Timestamp(unit), _, Some(count)) => timestamp(unit.micros(count)?),
-            (Self::Time(unit), _, Some(count @ 0..)) => {
-                let micros = unit.micros(count)?.unsigned_abs();
-                printed(|text| print::clock(text, micros))
-            }
-            (Self::Time(unit) | Self::Duration(unit), _, Some(count)) => {
-                format!("{} microseconds", unit.micros(count)?)
-            }
+            (Self::Time(unit), _, Some(count)) => unit.time(count)?,
+            (Self::Duration(unit), _, Some(count)) => format!("{} microseconds", unit.micros(count)?),
             // As text it would have another unit.
             (Self::Days | Self::Timestamp(_) | Self::Time(_) | Self::Duration(_), b'-' | b'0'..=b'9', None) => {
                 let whole = json.parse::<f64>().ok().filter(|it| it.fract() == 0.0 && it.abs() < MAX_EXACT_COUNT);
@@ -139,15 +129,22 @@ impl Spelling {
     }
 
     /// A JSON array of such values, as SQL writes an array.
-    fn array(&self, json: &str) -> Result<String, Reason> {
+    fn array(&self, json: &str) -> Result<String, Rejection> {
         let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
         Ok(print::array(items.into_iter().map(|item| self.text(item)).collect::<Result<Vec<_>, _>>()?))
     }
 }
 
 impl Unit {
+    /// MySQL's times are durations, and may be negative.
+    pub fn time(self, count: i64) -> Result<String, Reason> {
+        let (sign, micros) = (if count < 0 { "-" } else { "" }, self.micros(count)?.unsigned_abs());
+        Ok(format!("{sign}{}", printed(|text| print::clock(text, micros))))
+    }
+
     pub fn micros(self, count: i64) -> Result<i64, Reason> {
         match self {
+            Self::Seconds => Self::Millis.micros(count.saturating_mul(1000)),
             Self::Millis => count.checked_mul(1000).ok_or_else(|| "a time that is out of range".into()),
             Self::Micros => Ok(count),
             Self::Nanos if count % 1000 == 0 => Ok(count / 1000),

@@ -20,8 +20,8 @@ pub struct Settings {
 
 impl Settings {
     pub fn of(options: &Options, columns: &Columns) -> Result<Self> {
-        options
-            .allow(&[&OPTIONS[..], &["key", "merge", "transaction_seconds", QUOTA_OPTION, REPLACE_OPTION]].concat())?;
+        let own = ["key", "merge", "transaction_seconds", QUOTA_OPTION, REPLACE_OPTION];
+        options.allow(&Vec::from_iter(OPTIONS.split(' ').chain(own)))?;
         options.one_of("format", &["json"])?;
         let envelope = Envelope::of(options)?;
         let key = match envelope {

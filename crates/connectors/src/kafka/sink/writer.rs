@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use node::Time;
+use rdkafka::Offset;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
@@ -70,7 +71,7 @@ impl Writer {
         let asking: BaseProducer<Context> = settings.topic.client(&[])?;
         let partitions = settings.topic.partitions(asking.client(), || asking.poll(50 * POLL_WAIT));
         let partitions = partitions
-            .or_else(|error| if error.sqlstate == UNREACHABLE { Err(error) } else { inquiry.partitions() })?;
+            .or_else(|error| if error.sqlstate == UNREACHABLE { Err(error) } else { Ok(inquiry.describe()?.1) })?;
         let of_topic = inquiry.settings()?;
         if settings.key.is_empty() && of_topic.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
             return Err(invalid(format!(
@@ -94,7 +95,7 @@ impl Writer {
             ("batch.size", &batch_bytes.to_string()),
         ])?;
         Ok(Self {
-            origin: inquiry.origin()?,
+            origin: inquiry.describe()?.0,
             inquiry,
             partitions,
             spread: None,
@@ -170,10 +171,8 @@ impl Writer {
     /// The producer asks, since another client might still go to a leader that it has left.
     fn present_ends(&self, partitions: impl Iterator<Item = i32>) -> Result<Ends> {
         let partitions = Vec::from_iter(partitions);
-        if partitions.is_empty() {
-            return Ok(Ends::new());
-        }
-        let ask = |wait| native::ends(self.producer.client(), &self.settings.topic.name, &partitions, wait);
+        let ask =
+            |wait| native::edges(self.producer.client(), &self.settings.topic.name, &partitions, Offset::End, wait);
         let found = self.inquiry.patiently(ask)?.into_iter();
         Ok(found.map(|(partition, offset, epoch)| (partition, End(offset, epoch))).collect())
     }
@@ -253,7 +252,7 @@ impl Writer {
         self.note(&Entry::new(sink, time, messages, Some(self.ends.clone())))?;
         self.flush()?;
         if self.last_review.elapsed() >= REVIEW_SPACING {
-            self.origin.check(&self.inquiry.origin()?, &self.settings.topic.name).map_err(for_good)?;
+            self.origin.check(&self.inquiry.describe()?.0, &self.settings.topic.name).map_err(for_good)?;
             self.last_review = Instant::now();
         }
         self.in_transaction = false;

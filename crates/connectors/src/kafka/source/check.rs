@@ -13,7 +13,7 @@ use crate::kinds::{Checked, New};
 use crate::options::Options;
 
 /// The note of how many partitions there were when the source was made. Later ones are read from offset zero.
-const FIRST_PARTITIONS: &str = "partitions";
+pub const FIRST_PARTITIONS: &str = "partitions";
 /// The note of where each of them began. Sources of earlier releases lack it.
 const FIRST_OFFSETS: &str = "first_offsets";
 const MAX_TASKS_A_NODE: usize = 4;
@@ -25,9 +25,10 @@ pub async fn check(new: &New) -> Result<Checked> {
     let name = settings.topic.name.clone();
     let asking = OnThread::new("kafka-ask", Inquiry::new(settings.topic)?)?;
     let ask = |inquiry: &mut Inquiry| {
-        let firsts = inquiry.offsets(&Vec::from_iter(0..inquiry.partitions()?), Offset::Beginning)?;
+        let (origin, count) = inquiry.describe()?;
+        let firsts = inquiry.offsets(&Vec::from_iter(0..count), Offset::Beginning)?;
         inquiry.require_readable()?;
-        Ok((firsts, inquiry.origin()?))
+        Ok((firsts, origin))
     };
     let (firsts, origin) = asking.call(ask).await?;
     if let Some(registry) = &settings.registry {
@@ -37,7 +38,7 @@ pub async fn check(new: &New) -> Result<Checked> {
         let hint = "Offsets in one topic mean nothing in another. Create another source.";
         origin_so_far(new, existing).await.check(&origin, &name).map_err(|error| error.with_hint(hint))?;
     } else {
-        settings.rules.check_columns(table, new.node.known_catalog().version())?;
+        settings.rules.check_columns(table)?;
         notes.insert(FIRST_PARTITIONS.into(), firsts.len().to_string());
         notes.insert(FIRST_OFFSETS.into(), Vec::from_iter(firsts.values().map(i64::to_string)).join(" "));
     }
@@ -55,7 +56,7 @@ async fn origin_so_far(new: &New, existing: &Connector) -> Origin {
     }
     let ask = async {
         let topic = Topic::of(&Options::resolve(&existing.options, &new.node.known_catalog())?)?;
-        OnThread::new("kafka-ask", Inquiry::new(topic)?)?.call(|inquiry| inquiry.origin()).await
+        OnThread::new("kafka-ask", Inquiry::new(topic)?)?.call(|inquiry| Ok(inquiry.describe()?.0)).await
     };
     ask.await.unwrap_or(noted)
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use node::{Position, PositionWriter, Time};
 use sql::Result;
 
-use crate::statements::position_name;
+use super::partition::claim;
 use crate::task::Task;
 
 /// A horizon is saved as the position of a partition that no topic has, since a backup keeps those.
@@ -18,7 +18,7 @@ const MAX_SAVE_SPACING: Duration = Duration::from_secs(60);
 const SAVES_IN_A_LIFE: u32 = 10;
 
 pub struct Horizon {
-    moment: SystemTime,
+    pub moment: SystemTime,
     saved: Option<SystemTime>,
     writer: PositionWriter,
 }
@@ -26,15 +26,10 @@ pub struct Horizon {
 impl Horizon {
     /// If none is saved, it is when the partition's position last `moved`.
     pub async fn claim(task: &Task, partition: i32, moved: Option<Time>) -> Result<Self> {
-        let name = position_name(task.connector.id, partition.unsigned_abs() | HORIZON_BIT);
-        let writer = task.node.position_writer(&name, task.permission()).await?;
+        let writer = claim(task, partition, HORIZON_BIT).await?;
         let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
         let saved = writer.committed().map(|(position, _)| at(position.offset));
         Ok(Self { moment: saved.or(moved.map(|time| at(time.0))).unwrap_or_else(SystemTime::now), saved, writer })
-    }
-
-    pub fn advance(&mut self, moment: SystemTime) {
-        self.moment = self.moment.max(moment);
     }
 
     /// Call it at any time. It writes often enough that a restart takes little of a tombstone's `life`.
@@ -47,10 +42,6 @@ impl Horizon {
         self.saved = Some(self.moment);
         let since_1970 = self.moment.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         self.writer.send(Position { offset: since_1970.as_millis() as u64, fingerprint: 0 }, &[]).await
-    }
-
-    pub fn is_older_than(&self, life: Duration) -> bool {
-        is_older(self.moment, life)
     }
 }
 

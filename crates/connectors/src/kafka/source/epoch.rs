@@ -3,27 +3,22 @@
 //! A last message that is far back does not fit in one. So the epoch is saved as the position of a partition that no topic
 //! has, before any message of that epoch is.
 
-use node::{Position, PositionWriter};
+use node::Position;
 use sql::Result;
 
-use crate::statements::position_name;
+use super::partition::claim;
 use crate::task::Task;
 
 const EPOCH_BIT: u32 = 1 << 30;
 
 pub async fn saved(task: &Task, partition: i32) -> Result<Option<u32>> {
-    Ok(claim(task, partition).await?.committed().map(|(position, _)| (position.offset - 1) as u32))
+    Ok(claim(task, partition, EPOCH_BIT).await?.committed().map(|(position, _)| (position.offset - 1) as u32))
 }
 
 pub async fn save(task: &Task, partition: i32, epoch: u32) -> Result<()> {
-    let (mut writer, offset) = (claim(task, partition).await?, u64::from(epoch) + 1);
+    let (mut writer, offset) = (claim(task, partition, EPOCH_BIT).await?, u64::from(epoch) + 1);
     if writer.committed().is_none_or(|(position, _)| position.offset < offset) {
         writer.send(Position { offset, fingerprint: 0 }, &[]).await?;
     }
     writer.flush().await
-}
-
-async fn claim(task: &Task, partition: i32) -> Result<PositionWriter> {
-    let name = position_name(task.connector.id, partition.unsigned_abs() | EPOCH_BIT);
-    task.node.position_writer(&name, task.permission()).await
 }

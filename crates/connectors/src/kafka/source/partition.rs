@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use arrow::array::RecordBatch;
+use node::PositionWriter;
 use rdkafka::Offset;
 use sql::{Error, Relation, Result, SqlState};
 
 use super::check::first_offset;
-use super::compaction::Horizon;
+use super::compaction::{Horizon, is_older};
 use super::place::{Landmark, Place};
-use super::reader::Reader;
+use super::reader::{Reader, Stretch};
 use super::settings::Settings;
 use super::{epoch, start_over};
-use crate::kafka::Envelope;
+use crate::kafka::decode::Decoded;
 use crate::kafka::inquiry::Inquiry;
 use crate::kafka::messages::Message;
 use crate::kafka::thread::OnThread;
+use crate::statements::position_name;
 use crate::task::{Failure, Task};
 use crate::writer::{Rejected, Writer};
 
@@ -28,6 +29,12 @@ pub struct Partition {
     is_unread: bool,
     /// Only for an envelope that has deletions.
     horizon: Option<Horizon>,
+}
+
+/// The position of a partition that no topic has, since its number has this `bit` too.
+pub async fn claim(task: &Task, partition: i32, bit: u32) -> Result<PositionWriter> {
+    let name = position_name(task.connector.id, partition.unsigned_abs() | bit);
+    task.node.position_writer(&name, task.permission()).await
 }
 
 impl Partition {
@@ -74,9 +81,9 @@ impl Partition {
         if saved != Some(place) {
             writer.send(place.position(), Vec::new(), gaps).await?;
         }
-        let horizon = match settings.rules.envelope {
-            Envelope::None => None,
-            _ => Some(Horizon::claim(task, number, moved).await?),
+        let horizon = match settings.tombstone_life {
+            None => None,
+            Some(_) => Some(Horizon::claim(task, number, moved).await?),
         };
         let lacks_landmark = saved == Some(place) && place.last.is_none();
         let epoch = if lacks_landmark { epoch::saved(task, number).await? } else { None };
@@ -93,15 +100,22 @@ impl Partition {
         Ok(self.writer.committed()?.map_or(0, |(position, _)| Place::of(position).next_offset))
     }
 
-    /// Queues what has become of the messages before `next_offset`. Of those, `last` is the last.
+    /// Queues what has become of `stretch`, and of any `gap` before it.
     pub async fn send(
         &mut self,
         task: &Task,
-        last: Option<Message<'_>>,
-        next_offset: i64,
-        rows: Vec<(Arc<Relation>, RecordBatch)>,
-        rejected: Vec<Rejected>,
+        table: &Arc<Relation>,
+        Stretch { messages, next_offset }: Stretch,
+        Decoded { signed, rejected }: Decoded,
+        gap: Option<Rejected>,
     ) -> Result<()> {
+        let rejected = rejected.into_iter().map(|(index, rejection)| {
+            let Message { partition, offset, key, value, .. } = messages.get(index);
+            let bytes = value.or(key).unwrap_or_default().to_vec();
+            Rejected { position: format!("{partition}:{offset}"), bytes, reason: rejection.reason }
+        });
+        let (rejected, last) = (gap.into_iter().chain(rejected).collect(), messages.iter().next_back());
+        let rows = Vec::from_iter((signed.num_rows() > 0).then(|| (table.clone(), signed)));
         if let Some(Message { partition, epoch: Some(epoch), .. }) = last
             && self.place.last.is_none_or(|before| before.epoch.is_some_and(|before| before < epoch))
         {
@@ -120,12 +134,12 @@ impl Partition {
 
     /// The table lacks nothing that the partition had at that `moment`.
     pub fn was_complete_at(&mut self, moment: SystemTime) {
-        self.horizon.iter_mut().for_each(|horizon| horizon.advance(moment));
+        self.horizon.iter_mut().for_each(|horizon| horizon.moment = horizon.moment.max(moment));
     }
 
     /// Whether the table has rows of it, and may have lacked a deletion for so long.
     pub fn has_been_behind_for(&self, life: Duration) -> bool {
-        !self.is_unread && self.horizon.as_ref().is_some_and(|horizon| horizon.is_older_than(life))
+        !self.is_unread && self.horizon.as_ref().is_some_and(|horizon| is_older(horizon.moment, life))
     }
 
     pub async fn save_horizon(&mut self, tombstone_life: Option<Duration>) -> Result<()> {

@@ -11,6 +11,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{Message as _, Offset, TopicPartitionList};
 use sql::{Error, Result, SqlState};
 
+use super::order::Order;
 use super::place::{Landmark, Place};
 use super::start_over;
 use crate::kafka::inquiry::{Inquiry, Origin};
@@ -49,6 +50,7 @@ struct Fetcher {
     inquiry: Arc<Inquiry>,
     origin: Origin,
     origin_checked: Option<Instant>,
+    order: Option<Order>,
     /// Where each partition was resumed, until it has given a message after that.
     resumed: BTreeMap<i32, Resumed>,
 }
@@ -61,7 +63,7 @@ struct Resumed {
 }
 
 impl Reader {
-    pub fn new(inquiry: Arc<Inquiry>, origin: Origin, memory_bytes: u64) -> Result<Self> {
+    pub fn new(inquiry: Arc<Inquiry>, origin: Origin, order: Option<Order>, memory_bytes: u64) -> Result<Self> {
         let fetch_bytes = (memory_bytes / FETCHES_IN_MEMORY).clamp(1 << 10, MAX_FETCH_BYTES).to_string();
         let consumer = inquiry.topic.consumer(&[
             ("queued.max.messages.kbytes", "8192"),
@@ -75,7 +77,7 @@ impl Reader {
             ("topic.metadata.refresh.interval.ms", "5000"),
             ("metadata.max.age.ms", "900000"),
         ])?;
-        let fetcher = Fetcher { consumer, inquiry, origin, origin_checked: None, resumed: BTreeMap::new() };
+        let fetcher = Fetcher { consumer, inquiry, origin, order, origin_checked: None, resumed: BTreeMap::new() };
         OnThread::new("kafka-fetch", fetcher).map(Self)
     }
 
@@ -136,7 +138,7 @@ impl Fetcher {
                 time_ms: fetched.timestamp().to_millis(),
                 key: fetched.key(),
                 value: fetched.payload(),
-                moves_key: native::has_header(&fetched, c"__debezium.newkey"),
+                had_other_key: native::has_header(&fetched, c"__debezium.oldkey"),
             };
             if let Some(resumed) = self.resumed.get_mut(&message.partition) {
                 match judge(resumed.place, resumed.epoch, message) {
@@ -173,9 +175,14 @@ impl Fetcher {
                 stretch.next_offset = stretch.next_offset.max(offset);
             }
         }
-        if let Some(broker) = broker.filter(|_| self.origin_checked.is_none_or(|when| when.elapsed() > ORIGIN_LASTS)) {
+        // Keys move between the old partitions too, so no message is given that may have come after the topic grew.
+        let is_due = self.order.is_some() || self.origin_checked.is_none_or(|when| when.elapsed() > ORIGIN_LASTS);
+        if let Some(broker) = broker.filter(|_| is_due) {
             self.origin_checked = Some(Instant::now());
-            self.origin.check(&self.inquiry.origin_at(broker)?, &topic.name).map_err(start_over)?;
+            let (origin, partitions) = self.inquiry.describe_at(broker)?;
+            self.origin.check(&origin, &topic.name).map_err(start_over)?;
+            let any_lacks_key = stretches.values().flat_map(|it| it.messages.iter()).any(|it| it.key.is_none());
+            self.order.iter().try_for_each(|order| order.check(partitions, any_lacks_key))?;
         }
         Ok(stretches)
     }

@@ -1,14 +1,16 @@
 //! The options of a Kafka source, checked against its table.
 
+use std::time::Duration;
+
 use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType};
 
 use crate::kafka::decode::avro::Registry;
-use crate::kafka::decode::{Decimals, Metadata, Rules, Syntax};
+use crate::kafka::decode::{Encodings, Metadata, Rules, Syntax, TrueNulls};
 use crate::kafka::{self, Envelope, Topic, invalid};
 use crate::options::Options;
 
-const OPTIONS: [&str; 8] =
-    ["registry", "registry_user", "registry_password", "delimiter", "decimals", "round", "on_error", "on_gap"];
+const OPTIONS: &str = "registry registry_user registry_password delimiter round on_error on_gap \
+    encodings decimals replica_identity short_arrays message_key partitions delete_retention_ms";
 const METADATA: [(&str, Metadata); 4] = [
     ("key_column", Metadata::Key),
     ("partition_column", Metadata::Partition),
@@ -23,11 +25,16 @@ pub struct Settings {
     pub rules: Rules,
     pub stops_on_error: bool,
     pub stops_on_gap: bool,
+    /// As the options declare it.
+    pub partitions: Option<u64>,
+    /// The same, or else zero, which is always safe. `None` if the envelope has no deletions.
+    pub tombstone_life: Option<Duration>,
 }
 
 impl Settings {
     pub fn of(options: &Options, table: &Relation) -> Result<Self> {
-        options.allow(&[&kafka::OPTIONS[..], &OPTIONS, &METADATA.map(|(option, _)| option)].concat())?;
+        options
+            .allow(&Vec::from_iter([kafka::OPTIONS, OPTIONS].join(" ").split(' ').chain(METADATA.map(|it| it.0))))?;
         let envelope = Envelope::of(options)?;
         if envelope != Envelope::None && table.kind != Kind::UpsertTable {
             return Err(Error::new(SqlState::INVALID_DEFINITION, "this envelope needs a primary key")
@@ -47,16 +54,28 @@ impl Settings {
         };
         let login = options.get("registry_user").map(|user| (user, options.get("registry_password")));
         let registry = (format == "avro").then(|| Registry::new(options.require("registry")?, login)).transpose()?;
-        let decimals = options.one_of("decimals", &["base64", "text"])?;
+        let has_text_decimals = options.one_of("decimals", &["base64", "text"])? == Some("text");
+        let is_full = options.one_of("replica_identity", &["default", "full"])? == Some("full");
+        let short_arrays = options.flag("short_arrays")?.then_some(TrueNulls::ShortArrays);
+        let has_other_keys = options.one_of("message_key", &["primary", "other"])? == Some("other");
         let rules = Rules {
             syntax,
             envelope,
             metadata: metadata(options, table)?,
             rounding: if options.flag("round")? { Rounding::Allowed } else { Rounding::Refused },
-            decimals: decimals.map(|form| if form == "text" { Decimals::Text } else { Decimals::Base64 }),
+            encodings: Encodings::parse(options.get("encodings").unwrap_or_default(), has_text_decimals, table)?,
+            true_nulls: short_arrays.or(is_full.then_some(TrueNulls::FullIdentity)),
+            checks_keys: !has_other_keys && envelope != Envelope::None,
         };
         let stops = |option| Ok::<_, Error>(options.one_of(option, &["skip", "stop"])? != Some("skip"));
+        let number = |option| {
+            let parsed = options.get(option).map(str::parse).transpose();
+            parsed.map_err(|_| invalid(format!("the option {option} must be a whole number")))
+        };
+        let life = Duration::from_millis(number("delete_retention_ms")?.unwrap_or(0));
         Ok(Self {
+            partitions: number("partitions")?,
+            tombstone_life: (envelope != Envelope::None).then_some(life),
             topic: Topic::of(options)?,
             registry,
             rules,

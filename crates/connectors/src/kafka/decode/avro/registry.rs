@@ -6,11 +6,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use reqwest::{StatusCode, Url};
-use sql::{Error, Result, SqlState};
+use sql::{Error, Result};
 
 use super::schema::Schema;
 use super::{Columns, Reason, Role, to_json};
-use crate::kafka::{TIMEOUT, UNREACHABLE};
+use crate::kafka::decode::Part;
+use crate::kafka::{TIMEOUT, UNREACHABLE, invalid};
 
 /// Bytes that are not Avro can name any number of schemas.
 const MAX_REMEMBERED_SCHEMAS: usize = 10_000;
@@ -27,12 +28,12 @@ pub struct Registry {
 
 impl Registry {
     pub fn new(url: &str, login: Option<(&str, Option<&str>)>) -> Result<Self> {
-        let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme())).ok_or_else(|| {
-            Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry is not a URL")
-                .with_hint("It looks like https://host:8081.")
-        })?;
+        let url = Url::parse(url)
+            .ok()
+            .filter(|url| ["http", "https"].contains(&url.scheme()))
+            .ok_or_else(|| invalid("the option registry is not a URL").with_hint("It looks like https://host:8081."))?;
         if url.password().is_some() {
-            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry has a password")
+            return Err(invalid("the option registry has a password")
                 .with_hint("Give it as registry_user and registry_password, which keeps it secret."));
         }
         let login = login.map(|(user, password)| (user.to_owned(), password.map(str::to_owned)));
@@ -90,16 +91,11 @@ impl Registry {
         Ok(())
     }
 
-    /// Whether a `part` that has been [learnt](Self::learn) is just Avro's bytes.
-    pub fn is_bytes(&self, part: &[u8]) -> bool {
-        unframed(part).is_some_and(|(id, _)| self.schemas[&id].as_ref().is_ok_and(Schema::is_of_bytes))
-    }
-
-    /// The JSON of a `part` that has been [learnt](Self::learn). `None` if it lacks the framing.
-    pub fn translate(&self, part: &[u8], role: Role, columns: &mut Columns) -> Result<Option<String>, Reason> {
-        let Some((id, avro)) = unframed(part) else { return Ok(None) };
+    /// The JSON of `avro`, unless it is null, by a schema that has been [learnt](Self::learn).
+    pub fn translate(&self, id: u32, avro: &[u8], role: Role, to: &mut Columns) -> Result<Option<Part<'_>>, Reason> {
         let schema = self.schemas[&id].as_ref()?;
-        to_json(schema, avro, role, columns).map(Some).map_err(|why| format!("it does not fit its schema: {why}"))
+        let json = to_json(schema, avro, role, to).map_err(|why| format!("it does not fit its schema: {why}"))?;
+        Ok((json != "null").then(|| (json.into(), Some(&*schema.connect))))
     }
 }
 
@@ -110,7 +106,7 @@ fn failure(error: reqwest::Error) -> Error {
         .with_hint("Check the options registry, registry_user and registry_password.")
 }
 
-fn unframed(part: &[u8]) -> Option<(u32, &[u8])> {
+pub fn unframed(part: &[u8]) -> Option<(u32, &[u8])> {
     let (id, avro) = part.strip_prefix(&[0])?.split_first_chunk()?;
     Some((u32::from_be_bytes(*id), avro))
 }

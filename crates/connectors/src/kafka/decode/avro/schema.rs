@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::kafka::decode::Reason;
 use crate::kafka::decode::spelling::Unit;
@@ -11,12 +11,15 @@ use crate::kafka::decode::spelling::Unit;
 pub struct Schema {
     pub types: Vec<Type>,
     pub root: usize,
+    /// The JSON of Connect's schema for the same values, as far as columns need it.
+    pub connect: String,
 }
 
 pub enum Type {
     Null,
     Boolean,
-    Integer,
+    /// With Connect's name for its width.
+    Integer(&'static str),
     Float,
     Double,
     String,
@@ -28,13 +31,6 @@ pub enum Type {
         unit: Unit,
         is_local: bool,
     },
-    /// An integer that only its `connect.name` calls a time, or a timestamp.
-    Count {
-        unit: Unit,
-        is_timestamp: bool,
-    },
-    /// The same for a date.
-    Days,
     Enum(Vec<String>),
     Array(usize),
     Map(usize),
@@ -54,23 +50,15 @@ pub enum Content {
 struct Parser {
     types: Vec<Type>,
     by_full_name: HashMap<String, usize>,
+    /// The name and the parameters that Connect has given a type.
+    marks: HashMap<usize, (String, Value)>,
 }
 
 impl Schema {
     pub fn parse(json: &str) -> Result<Self, Reason> {
         let mut parser = Parser::default();
         let root = parser.add(&serde_json::from_str(json).map_err(|error| error.to_string())?, "")?;
-        Ok(Self { types: parser.types, root })
-    }
-
-    /// Whether each value is plain bytes, or null.
-    pub fn is_of_bytes(&self) -> bool {
-        let is_bytes = |position: &usize| matches!(self.types[*position], Type::Null | Type::Bytes(_, Content::Plain));
-        if let Type::Union(variants) = &self.types[self.root] {
-            variants.iter().all(is_bytes)
-        } else {
-            is_bytes(&self.root)
-        }
+        Ok(Self { connect: parser.connect(root, "", 0).to_string(), types: parser.types, root })
     }
 }
 
@@ -79,25 +67,25 @@ impl Parser {
     fn add(&mut self, json: &Value, namespace: &str) -> Result<usize, Reason> {
         if let Value::Array(variants) = json {
             let variants = variants.iter().map(|it| self.add(it, namespace)).collect::<Result<_, _>>()?;
-            return Ok(self.push(Type::Union(variants)));
+            return Ok(self.push(Type::Union(variants), json));
         }
         let Some(kind) = json.as_str().or(json["type"].as_str()) else {
             return self.add(json.get("type").ok_or("a type is missing")?, namespace);
         };
-        let timestamp = |unit, is_local| Type::Timestamp { unit, is_local };
-        let parsed = match (kind, json["logicalType"].as_str().unwrap_or_default()) {
+        let logical = json["logicalType"].as_str().unwrap_or_default();
+        let timestamp = |unit| Type::Timestamp { unit, is_local: logical.starts_with("local-") };
+        let parsed = match (kind, logical) {
             ("null", _) => Type::Null,
             ("boolean", _) => Type::Boolean,
             ("int", "date") => Type::Date,
             ("int", "time-millis") => Type::Time(Unit::Millis),
             ("long", "time-micros") => Type::Time(Unit::Micros),
-            ("long", "timestamp-millis") => timestamp(Unit::Millis, false),
-            ("long", "timestamp-micros") => timestamp(Unit::Micros, false),
-            ("long", "timestamp-nanos") => timestamp(Unit::Nanos, false),
-            ("long", "local-timestamp-millis") => timestamp(Unit::Millis, true),
-            ("long", "local-timestamp-micros") => timestamp(Unit::Micros, true),
-            ("long", "local-timestamp-nanos") => timestamp(Unit::Nanos, true),
-            ("int" | "long", _) => integer(json),
+            ("long", "timestamp-millis" | "local-timestamp-millis") => timestamp(Unit::Millis),
+            ("long", "timestamp-micros" | "local-timestamp-micros") => timestamp(Unit::Micros),
+            ("long", "timestamp-nanos" | "local-timestamp-nanos") => timestamp(Unit::Nanos),
+            ("int", _) if json.get("connect.type").is_some() => Type::Integer("int16"),
+            ("int", _) => Type::Integer("int32"),
+            ("long", _) => Type::Integer("int64"),
             ("float", _) => Type::Float,
             ("double", _) => Type::Double,
             ("string", _) => Type::String,
@@ -112,13 +100,13 @@ impl Parser {
                 return found.copied().ok_or_else(|| format!("it does not define the type \"{name:.100}\""));
             }
         };
-        Ok(self.push(parsed))
+        Ok(self.push(parsed, json))
     }
 
     fn add_named(&mut self, json: &Value, kind: &str, namespace: &str) -> Result<usize, Reason> {
         let name = full_name(&text(&json["name"])?, json["namespace"].as_str().unwrap_or(namespace));
         let namespace = name.rsplit_once('.').map_or("", |(namespace, _)| namespace);
-        let position = self.push(Type::Null);
+        let position = self.push(Type::Null, json);
         self.by_full_name.insert(name.clone(), position);
         let list = |key| json[key].as_array().ok_or_else(|| format!("\"{name:.100}\" has no {key}"));
         self.types[position] = match kind {
@@ -132,24 +120,40 @@ impl Parser {
         Ok(position)
     }
 
-    fn push(&mut self, new: Type) -> usize {
+    fn push(&mut self, new: Type, json: &Value) -> usize {
+        if let Some(name) = json["connect.name"].as_str() {
+            let parameters = json.get("connect.parameters").cloned().unwrap_or(json!({}));
+            self.marks.insert(self.types.len(), (name.into(), parameters));
+        }
         self.types.push(new);
         self.types.len() - 1
     }
-}
 
-fn integer(json: &Value) -> Type {
-    let name = json["connect.name"].as_str().and_then(|name| name.strip_prefix("io.debezium.time."));
-    let Some((prefix, rest @ ("" | "stamp"))) = name.and_then(|name| name.split_once("Time")) else {
-        return if name == Some("Date") { Type::Days } else { Type::Integer };
-    };
-    let unit = match prefix {
-        "" => Unit::Millis,
-        "Micro" => Unit::Micros,
-        "Nano" => Unit::Nanos,
-        _ => return Type::Integer,
-    };
-    Type::Count { unit, is_timestamp: !rest.is_empty() }
+    /// Only the root and an event's new row list their fields, since a record may contain itself.
+    fn connect(&self, position: usize, field: &str, depth: usize) -> Value {
+        let mut schema = match &self.types[position] {
+            Type::Union(variants) => {
+                match Vec::from_iter(variants.iter().filter(|&&it| !matches!(self.types[it], Type::Null)))[..] {
+                    [&only] => return self.connect(only, field, depth),
+                    _ => json!({"type": "union"}),
+                }
+            }
+            Type::Record(fields) if depth == 0 || depth == 1 && field == "after" => {
+                let fields = fields.iter().map(|(name, it)| self.connect(*it, name, depth + 1));
+                json!({"type": "struct", "fields": Vec::from_iter(fields)})
+            }
+            &Type::Array(items) => json!({"type": "array", "items": self.connect(items, "", depth + 1)}),
+            Type::Integer(width) => json!({"type": width}),
+            Type::String => json!({"type": "string"}),
+            Type::Bytes(_, Content::Plain) => json!({"type": "bytes"}),
+            _ => json!({"type": "other"}),
+        };
+        if let Some((name, parameters)) = self.marks.get(&position) {
+            (schema["name"], schema["parameters"]) = (json!(name), parameters.clone());
+        }
+        schema["field"] = json!(field);
+        schema
+    }
 }
 
 fn bytes(json: &Value, length: Option<usize>) -> Result<Type, Reason> {

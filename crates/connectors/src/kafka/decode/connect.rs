@@ -1,0 +1,163 @@
+//! Kafka Connect's schemas, whose names mark how a value is written: as a count of days, a scaled number, a document in text.
+//!
+//! One comes around a message in JSON, or is made from Avro's. Its marks mean the same in every format and envelope.
+
+use std::collections::HashMap;
+
+use serde::Deserialize;
+use sql::SqlType;
+
+use super::columns::Columns;
+use super::encodings::{Encodings, is_decimal};
+use super::spelling::{Spelling, Unit};
+use super::{Reason, Role, TIMESTAMP, object};
+use crate::format::position_of;
+
+/// The key's and the value's, in some versions.
+const MAX_REMEMBERED_SCHEMAS: usize = 32;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Schema {
+    r#type: String,
+    name: String,
+    field: String,
+    fields: Vec<Schema>,
+    items: Option<Box<Schema>>,
+    parameters: HashMap<String, String>,
+}
+
+/// How a message writes each column.
+pub struct Layout {
+    pub spellings: Vec<Spelling>,
+    /// The arrays for whose unchanged long values Debezium may send NULL.
+    pub without_placeholder: Vec<usize>,
+}
+
+pub struct Layouts {
+    encodings: Encodings,
+    is_debezium: bool,
+    without_schema: Layout,
+    /// That of the events of our own sinks.
+    own: Layout,
+    /// By the schema's text.
+    recent: Vec<(String, Layout)>,
+}
+
+/// The payload and the schema, if `json` is Connect's wrapper.
+pub fn unwrapped<'a>(json: &'a str, role: Role, columns: &mut Columns) -> Option<(Option<&'a str>, Option<&'a str>)> {
+    let is_its_key = |key: &str| matches!(key, "schema" | "payload");
+    json.split('"').nth(1).filter(|first| is_its_key(first))?;
+    let whole = object(json).ok().filter(|it| it.0.len() == 2 && it.0.iter().all(|(key, _)| is_its_key(&key.0)))?;
+    let [payload, schema] = ["payload", "schema"].map(|key| whole.get(key).map(|it| it.get()));
+    // A table may take the payload whole, in a column of that name.
+    if let Some(column) = columns.position("payload", 0).filter(|_| role == Role::Row) {
+        object(payload?).ok()?.0.iter().find(|(key, _)| columns.position(&key.0, 0) == Some(column))?;
+    }
+    schema.is_none_or(|it| it.starts_with('{')).then_some((payload, schema))
+}
+
+pub fn is_of_bytes(schema: Option<&str>) -> bool {
+    schema.and_then(|it| serde_json::from_str::<Schema>(it).ok()).is_some_and(|it| it.r#type == "bytes")
+}
+
+impl Layouts {
+    pub fn new(encodings: Encodings, is_debezium: bool, columns: &Columns) -> Self {
+        let own = Layout::new(&Schema::default(), &Encodings::default(), false, true, columns);
+        Self {
+            without_schema: Layout::new(&Schema::default(), &encodings, is_debezium, is_debezium, columns),
+            own: Layout { without_placeholder: Vec::new(), ..own },
+            recent: Vec::new(),
+            encodings,
+            is_debezium,
+        }
+    }
+
+    pub fn of(&mut self, schema: Option<&str>, is_own: bool, columns: &Columns) -> Result<&Layout, Reason> {
+        let Some(text) = schema else { return Ok(if is_own { &self.own } else { &self.without_schema }) };
+        if let Some(known) = self.recent.iter().position(|(known, _)| known == text) {
+            return Ok(&self.recent[known].1);
+        }
+        let schema: Schema = serde_json::from_str(text).map_err(|error| format!("its schema is not valid: {error}"))?;
+        let after = schema.fields.iter().find(|it| self.is_debezium && it.field == "after" && it.r#type == "struct");
+        let layout =
+            Layout::new(after.unwrap_or(&schema), &self.encodings, self.is_debezium, self.is_debezium, columns);
+        self.recent.truncate(MAX_REMEMBERED_SCHEMAS - 1);
+        self.recent.insert(0, (text.to_owned(), layout));
+        Ok(&self.recent[0].1)
+    }
+}
+
+impl Layout {
+    fn new(row: &Schema, encodings: &Encodings, is_debezium: bool, is_event: bool, columns: &Columns) -> Self {
+        let (table, unknown) = (&columns.table, Schema::default());
+        let mut layout = Self { spellings: Vec::new(), without_placeholder: Vec::new() };
+        for (column, to) in columns.types.iter().enumerate() {
+            let exact = row.fields.iter().rfind(|it| it.field == *table.schema.field(column).name());
+            let alike = || row.fields.iter().find(|it| position_of(&table.schema, &it.field) == Some(column));
+            // A key of one column may be just its value.
+            let bare = (row.fields.is_empty() && columns.message_key == [column]).then_some(row);
+            let field = exact.or_else(alike).or(bare).unwrap_or(&unknown);
+            let item = field.items.as_deref().unwrap_or(field);
+            let mut spelling = match if to.item().is_some() { item } else { field } {
+                it if it.mark() == "MicroDuration" && !columns.item_type(column).is_numeric() => {
+                    encodings.of_flattened_interval(column, columns)
+                }
+                it => {
+                    it.spelling(columns.item_type(column)).unwrap_or(encodings.spelling(column, is_debezium, columns))
+                }
+            };
+            // Some of Debezium's modes write an upstream's `TIMESTAMP` as an instant.
+            let is_local = is_event && !table.zone().is_utc() && field.mark() != "ZonedTimestamp";
+            if *to == TIMESTAMP && (is_local || field.mark() == "IsoTimestamp") {
+                spelling = Spelling::Zoneless(spelling.into());
+            }
+            layout.spellings.push(if to.item().is_some() { Spelling::Array(spelling.into()) } else { spelling });
+            if (to.item().is_some() || field.items.is_some()) && !item.has_placeholder(columns.item_type(column)) {
+                layout.without_placeholder.push(column);
+            }
+        }
+        layout
+    }
+}
+
+impl Schema {
+    fn mark(&self) -> &str {
+        let is_known = ["io.debezium.", "org.apache.kafka.connect."].iter().any(|it| self.name.starts_with(it));
+        self.name.rsplit('.').next().filter(|_| is_known).unwrap_or_default()
+    }
+
+    /// `None` if it says nothing that bears on a column of this type.
+    fn spelling(&self, to: &SqlType) -> Option<Spelling> {
+        Some(match (self.mark(), self.r#type.as_str()) {
+            ("Decimal" | "VariableScaleDecimal", _) => {
+                Spelling::Decimal { scale: self.parameters.get("scale").and_then(|it| it.parse().ok()).unwrap_or(0) }
+            }
+            ("Json", _) => Spelling::Text,
+            _ if matches!(to, SqlType::Json | SqlType::Jsonb | SqlType::Char) => return None,
+            (_, "" | "bytes") if is_decimal(to) => return None,
+            _ if to.is_numeric() || is_decimal(to) => Spelling::Text,
+            ("Date", _) => Spelling::Days,
+            ("Timestamp", _) => Spelling::Timestamp(Unit::Millis),
+            ("MicroTimestamp" | "ZonedTimestamp", _) => Spelling::Timestamp(Unit::Micros),
+            ("NanoTimestamp", _) => Spelling::Timestamp(Unit::Nanos),
+            ("Time", _) => Spelling::Time(Unit::Millis),
+            ("MicroTime", _) => Spelling::Time(Unit::Micros),
+            ("NanoTime", _) => Spelling::Time(Unit::Nanos),
+            (_, "bytes") if !matches!(to, SqlType::Opaque(_)) => Spelling::Bytes,
+            _ => return None,
+        })
+    }
+
+    /// For an array of these, in a column of `to`. Without a schema, an integer may be a `SMALLINT`, which has none.
+    fn has_placeholder(&self, to: &SqlType) -> bool {
+        use SqlType::{Bytea, Date, Json, Jsonb, Text, Uuid, Varchar};
+        match (self.mark(), self.r#type.as_str()) {
+            ("" | "Json" | "Uuid", "" | "string" | "bytes") => {
+                matches!(to, Bytea | Date | Json | Jsonb | Text | Uuid | Varchar)
+            }
+            ("" | "Date", "int32" | "int64") => true,
+            _ => false,
+        }
+    }
+}
