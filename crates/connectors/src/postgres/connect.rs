@@ -6,16 +6,14 @@
 use std::error::Error as _;
 use std::time::Duration;
 
-use pgwire_replication::tls::rustls::maybe_upgrade_to_tls;
-use pgwire_replication::{SslMode, TlsConfig};
 use socket2::{SockRef, TcpKeepalive};
 use sql::{Error, Result, SqlState};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
-use tokio_postgres::config::{Host, TargetSessionAttrs};
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::config::{ChannelBinding, Host, SslMode, SslNegotiation, TargetSessionAttrs};
+use tokio_postgres::{Client, Config};
 
 use super::connection_string::{self, ConnectionString, not_understood};
+use super::tls::{AsItIs, Refusal, Socket, Tls};
 use crate::options::Options;
 
 pub const CONNECTION_FAILURE: SqlState = SqlState::new(b"08006");
@@ -32,18 +30,15 @@ const SETTINGS: &str = "-c DateStyle=ISO -c IntervalStyle=postgres -c TimeZone=U
 pub const LIFT_TIME_LIMITS: &str = "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings \
     WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
-pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
-impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for S {}
-
 #[derive(Clone)]
 pub struct Server {
     pub config: Config,
     /// A name, an address, or the folder of a socket.
     host: String,
     port: u16,
-    tls: TlsConfig,
-    /// Whether a connection within this host may do without TLS, though `tls` requires it.
-    is_default_mode: bool,
+    /// What its certificate must call it.
+    name: String,
+    tls: Tls,
 }
 
 /// Connects as the option `connection` says.
@@ -57,8 +52,7 @@ pub fn password_in(connection: &str) -> Option<String> {
 
 impl Server {
     pub fn of(options: &Options) -> Result<Self> {
-        let ConnectionString { mut config, tls, is_default_mode } =
-            connection_string::parse(options.require("connection")?)?;
+        let ConnectionString { mut config, tls } = connection_string::parse(options.require("connection")?)?;
         let name = match config.get_hosts() {
             [Host::Tcp(name)] => name.clone(),
             [Host::Unix(folder)] => folder.to_string_lossy().into_owned(),
@@ -67,11 +61,12 @@ impl Server {
         config.get_user().ok_or_else(|| not_understood("must name a user"))?;
         let settings = format!("{} {SETTINGS}", config.get_options().unwrap_or_default());
         let application = config.get_application_name().unwrap_or("deltrie").to_owned();
-        // TLS is set up before the library sees the socket.
-        config.options(settings).application_name(application).ssl_mode(tokio_postgres::config::SslMode::Disable);
+        config.options(settings).application_name(application);
+        // TLS is set up before the library sees the socket, so it must go straight to `AsItIs`.
+        config.ssl_mode(SslMode::Require).ssl_negotiation(SslNegotiation::Direct);
         let host = config.get_hostaddrs().first().map_or_else(|| name.clone(), ToString::to_string);
         let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
-        Ok(Self { config, host, port, tls: TlsConfig { sni_hostname: Some(name), ..tls }, is_default_mode })
+        Ok(Self { config, host, port, name, tls })
     }
 
     pub async fn connect(&self) -> Result<Client> {
@@ -88,7 +83,16 @@ impl Server {
         F: Future<Output = Result<T>>,
     {
         let limit = self.config.get_connect_timeout().copied().unwrap_or(CONNECT_TIME_LIMIT);
-        let connected = tokio::time::timeout(limit, async { sign_in(self.open_socket().await?).await }).await;
+        let connect = async {
+            let socket = self.open_socket().await?;
+            if self.config.get_channel_binding() == ChannelBinding::Require && socket.end_point().is_none() {
+                let hint =
+                    "Turn on TLS there, with an RSA or ECDSA certificate, or take that out of the connection string.";
+                return Err(self.unreachable("channel_binding=require needs TLS").with_hint(hint));
+            }
+            sign_in(socket).await
+        };
+        let connected = tokio::time::timeout(limit, connect).await;
         connected.unwrap_or_else(|_| Err(self.unreachable("it does not answer")))
     }
 
@@ -100,17 +104,10 @@ impl Server {
         }
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await.map_err(unreachable)?;
         socket.set_nodelay(true).and_then(|()| limit_silence(&socket, self.silence_limit())).map_err(unreachable)?;
-        let mut tls = self.tls.clone();
-        if self.is_default_mode && socket.peer_addr().map_err(unreachable)?.ip().to_canonical().is_loopback() {
-            tls.mode = SslMode::Prefer;
-        }
-        match maybe_upgrade_to_tls(socket, &tls, &self.host).await {
-            Ok(socket) => Ok(Box::new(socket)),
-            Err(why) if self.is_default_mode && why.is_tls() => Err(self.unreachable(why).with_hint(
-                "Turn on TLS there. To send everything in the clear instead, add sslmode=disable to the connection string.",
-            )),
-            Err(why) => Err(self.unreachable(why)),
-        }
+        self.tls
+            .secure(socket, &self.name)
+            .await
+            .map_err(|Refusal { why, hint }| hint.into_iter().fold(self.unreachable(why), Error::with_hint))
     }
 
     async fn sign_in(&self, socket: Box<dyn Socket>) -> Result<Client> {
@@ -119,7 +116,7 @@ impl Server {
             let hint = "Check the user, the password and the database in the connection string, and pg_hba.conf.";
             Error { hint: error.hint.or(Some(hint.to_owned())), ..error }
         };
-        let (client, connection) = self.config.connect_raw(socket, NoTls).await.map_err(refused)?;
+        let (client, connection) = self.config.connect_raw(socket, AsItIs).await.map_err(refused)?;
         tokio::spawn(connection);
         client.batch_execute(LIFT_TIME_LIMITS).await.map_err(|error| describe(&error))?;
         let wanted = self.config.get_target_session_attrs();

@@ -4,18 +4,16 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 
 use percent_encoding::percent_decode_str;
-use pgwire_replication::{SslMode, TlsConfig};
 use sql::{Error, Result};
 use tokio_postgres::Config;
 
+use super::tls::{Mode, Tls};
 use crate::options::invalid;
 
 pub struct ConnectionString {
     /// All but TLS, of which the library knows only a part.
     pub config: Config,
-    pub tls: TlsConfig,
-    /// Whether the mode is only our default, which is to require TLS.
-    pub is_default_mode: bool,
+    pub tls: Tls,
 }
 
 struct Parameter<'a> {
@@ -51,26 +49,26 @@ pub fn parse(text: &str) -> Result<ConnectionString> {
             .with_hint("Those that are known are sslmode, sslrootcert, sslcert and sslkey."));
     }
     let path = |text: Option<&str>| text.filter(|text| !text.is_empty()).map(PathBuf::from);
-    let tls = TlsConfig {
-        mode: match mode {
-            None | Some("verify-full") if root == Some("system") => SslMode::VerifyFull,
-            _ if root == Some("system") => return Err(invalid("sslrootcert=system needs sslmode=verify-full")),
-            Some("disable") => SslMode::Disable,
-            Some("allow" | "prefer") => SslMode::Prefer,
-            None | Some("require") if path(root).is_none() => SslMode::Require,
-            None | Some("require" | "verify-ca") => SslMode::VerifyCa,
-            Some("verify-full") => SslMode::VerifyFull,
-            Some(_) => {
-                return Err(invalid("the connection string has an sslmode that is not known")
-                    .with_hint("It may be disable, allow, prefer, require, verify-ca or verify-full."));
-            }
-        },
-        ca_pem_path: path(root.filter(|root| *root != "system")),
-        client_cert_pem_path: path(certificate),
-        client_key_pem_path: path(key),
-        ..TlsConfig::default()
+    let roots = path(root.filter(|root| *root != "system"));
+    let mode = match mode {
+        None if path(root).is_none() => None,
+        None | Some("verify-full") => Some(Mode::VerifyFull),
+        _ if root == Some("system") => return Err(invalid("sslrootcert=system needs sslmode=verify-full")),
+        Some("disable") => Some(Mode::Disable),
+        Some("allow" | "prefer") => Some(Mode::Prefer),
+        Some("require" | "verify-ca") if roots.is_some() => Some(Mode::VerifyCa),
+        Some("require") => Some(Mode::Require),
+        // The system's authorities sign for anyone, so without the name they would prove nothing.
+        Some("verify-ca") => Some(Mode::VerifyFull),
+        Some(_) => {
+            return Err(invalid("the connection string has an sslmode that is not known")
+                .with_hint("It may be disable, allow, prefer, require, verify-ca or verify-full."));
+        }
     };
-    Ok(ConnectionString { config, is_default_mode: mode.is_none() && tls.mode == SslMode::Require, tls })
+    if path(certificate).is_some() != path(key).is_some() {
+        return Err(invalid("the connection string must have both sslcert and sslkey, or neither"));
+    }
+    Ok(ConnectionString { config, tls: Tls { mode, roots, identity: path(certificate).zip(path(key)) } })
 }
 
 /// A URL up to and with its `?`, and the rest. A password may have one too.
@@ -130,11 +128,13 @@ mod tests {
             r"sslmode=verify-full password=x\ sslmode=disable",
             "sslmode=disable sslmode=verify-full",
             "sslrootcert=system",
+            "sslrootcert=root.crt",
+            "sslmode=verify-ca",
             "postgresql://u:a?b@h/d?sslmode=verify-full",
             "postgres://u@h?%73slmode=verify%2Dfull&port=1\n",
         ] {
             let parsed = parse(text).unwrap();
-            assert_eq!((parsed.tls.mode, parsed.is_default_mode), (SslMode::VerifyFull, false), "{text}");
+            assert_eq!(parsed.tls.mode, Some(Mode::VerifyFull), "{text}");
         }
     }
 
@@ -146,6 +146,7 @@ mod tests {
             "sslmode=required",
             "SSLMODE=require",
             "sslcrl=x",
+            "sslcert=x",
             "host=h =x sslmode=require",
             "password='x sslmode=require",
             "sslrootcert=system sslmode=prefer",

@@ -3,5 +3,6 @@
 mod connect;
 mod connection_string;
 pub mod source;
+mod tls;
 
 pub use connect::{CONNECTION_FAILURE, Server, connect, describe, password_in};

@@ -11,13 +11,14 @@ use pgwire_replication::protocol::framing::{self, BackendMessage, MessageReader}
 use pgwire_replication::protocol::messages::auth;
 use pgwire_replication::protocol::{self, ErrorFields, ReplicationCopyData};
 use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256};
 use postgres_protocol::message::frontend;
 use sql::{Error, Result, quote_identifier};
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio_postgres::Config;
+use tokio_postgres::{Config, config};
 
-use crate::postgres::connect::{CONNECTION_FAILURE, LIFT_TIME_LIMITS, Server, Socket, server_error};
+use crate::postgres::connect::{CONNECTION_FAILURE, LIFT_TIME_LIMITS, Server, server_error};
+use crate::postgres::tls::Socket;
 
 const PROTOCOL_VERSION: i32 = 3 << 16;
 const READ_BYTES: usize = 128 << 10;
@@ -51,13 +52,17 @@ impl Replication {
             ("options", &options),
         ];
         framing::write_startup_message(&mut this.socket, PROTOCOL_VERSION, &parameters).await.map_err(failed)?;
-        this.authenticate(user, config.get_password().unwrap_or_default()).await?;
+        this.authenticate(user, config).await?;
         this.answer().await?;
         this.command(&format!("{LIFT_TIME_LIMITS}; {TAKE_ANY_BYTES}")).await?;
         Ok(this)
     }
 
-    async fn authenticate(&mut self, user: &str, password: &[u8]) -> Result<()> {
+    async fn authenticate(&mut self, user: &str, config: &Config) -> Result<()> {
+        let password = config.get_password().unwrap_or_default();
+        let may_bind = config.get_channel_binding() != config::ChannelBinding::Disable;
+        let mut end_point = self.socket.get_ref().end_point().filter(|_| may_bind);
+        let mut has_to_bind = config.get_channel_binding() == config::ChannelBinding::Require;
         // Until the server has proved that it knows the password too.
         let mut scram: Option<ScramSha256> = None;
         loop {
@@ -68,6 +73,16 @@ impl Replication {
             let (method, data) = protocol::parse_auth_request(&request.payload).map_err(failed)?;
             let mut reply = BytesMut::new();
             let written = match (method, &mut scram) {
+                (auth::SASL, None)
+                    if data.split(|byte| *byte == 0).any(|name| name == SCRAM_SHA_256_PLUS.as_bytes())
+                        && let Some(end_point) = end_point.take() =>
+                {
+                    has_to_bind = false;
+                    let begun =
+                        scram.insert(ScramSha256::new(password, ChannelBinding::tls_server_end_point(end_point)));
+                    frontend::sasl_initial_response(SCRAM_SHA_256_PLUS, begun.message(), &mut reply)
+                }
+                _ if has_to_bind => return Err(failed("the server does not use channel binding")),
                 (auth::OK, None) => return Ok(()),
                 (auth::CLEARTEXT_PASSWORD, None) => frontend::password_message(password, &mut reply),
                 (auth::MD5_PASSWORD, None) => {
@@ -75,7 +90,10 @@ impl Replication {
                     frontend::password_message(hash.as_bytes(), &mut reply)
                 }
                 (auth::SASL, None) => {
-                    let begun = scram.insert(ScramSha256::new(password, ChannelBinding::unsupported()));
+                    // A server whose offer to bind was removed on the way learns of that from this.
+                    let binding =
+                        if end_point.is_some() { ChannelBinding::unrequested } else { ChannelBinding::unsupported };
+                    let begun = scram.insert(ScramSha256::new(password, binding()));
                     frontend::sasl_initial_response(SCRAM_SHA_256, begun.message(), &mut reply)
                 }
                 (auth::SASL_CONTINUE, Some(begun)) => {
