@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import deltrie, eventually, require
+from harness import Subscriber, deltrie, eventually, require
 from harness.upstream import PASSWORD, Upstream, unprivileged
 
 ALONE = ["--copies", 1]
@@ -145,6 +145,21 @@ def test_rows_expire_in_the_tables_that_have_the_columns_and_come_back_when_rene
     upstream.sql("UPDATE visits SET n = 3; UPDATE visits SET seen = now() WHERE id = 1")
     converge(node, upstream, "visits", "pages")
     assert "lacks a large value" in cluster.logs(1000)
+
+
+def test_a_change_to_a_row_that_has_expired_leaves_no_negative_one_in_a_table_without_a_key(node, upstream):
+    upstream.sql(
+        """CREATE TABLE t (seen timestamptz, n int, note text); ALTER TABLE t REPLICA IDENTITY FULL; CREATE PUBLICATION p FOR TABLE t;
+        INSERT INTO t VALUES ('2001-01-01', 1), ('2001-01-01', 1), ('2001-01-01', 2), ('2100-01-01', 3), ('2100-01-01', 4)"""
+    )
+    node.sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'p', expires_at = 'seen')")
+    eventually(lambda: len(node.sql("SELECT n FROM shop.t")) == 2)
+    with Subscriber(node, "SELECT n FROM shop.t") as subscriber:
+        subscriber.next()
+        upstream.sql("DELETE FROM t WHERE n IN (1, 3); UPDATE t SET seen = '2100-01-01', n = 5 WHERE n = 2")
+        while not (changes := subscriber.next()):
+            pass
+    assert changes == {(3,): -1, (5,): 1}
 
 
 def test_a_row_of_the_snapshot_is_printed_as_its_retraction_is(node, upstream):

@@ -264,3 +264,31 @@ def test_changes_to_other_things_cost_no_snapshot(cluster, source):
             source.upstream.sql(counted(change))
         source.check_equal()
         assert reloads(cluster) == before, change
+
+
+NEW = "CREATE TABLE new PARTITION OF t FOR VALUES IN (2)"
+FILL = "INSERT INTO new VALUES (2)"
+ATTACH_NEW = "ALTER TABLE t ATTACH PARTITION new FOR VALUES IN (2)"
+NESTED = "CREATE TABLE mid PARTITION OF t FOR VALUES IN (2) PARTITION BY LIST (id)"
+REJOIN = ["ALTER TABLE t DETACH PARTITION mid", "ALTER TABLE t ATTACH PARTITION mid FOR VALUES IN (2)"]
+
+
+@pytest.mark.parametrize(
+    ("setup", "transactions", "is_harmless"),
+    [
+        ("", [NEW, FILL], True),
+        ("CREATE TABLE old PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)", [NEW, FILL, "UPDATE t SET id = id + 5"], True),
+        ("", [f"{NEW}; {FILL}; TRUNCATE new"], False),
+        ("", [f"BEGIN; SAVEPOINT s; {NEW}; {FILL}; TRUNCATE new; COMMIT"], False),
+        ("", [NEW, FILL, "TRUNCATE new"], False),
+        ("", [f"CREATE TABLE new (LIKE t); {FILL}; {ATTACH_NEW}"], False),
+        ("", [f"{NEW}; ALTER TABLE t DETACH PARTITION new; {FILL}; {ATTACH_NEW}"], False),
+        (NESTED, [REJOIN[0], "CREATE TABLE new PARTITION OF mid DEFAULT", FILL, REJOIN[1]], False),
+    ],
+)
+def test_a_new_partition_costs_no_snapshot_if_the_log_has_all_its_rows(cluster, source, setup, transactions, is_harmless):
+    source.create(f"CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); {setup}", VIA_ROOT)
+    before = reloads(cluster)
+    while_paused(source, *transactions)
+    source.check_equal()
+    assert (reloads(cluster) == before) == is_harmless

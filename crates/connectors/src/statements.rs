@@ -199,6 +199,8 @@ impl Execution<'_> {
             created: None,
             notes: checked.notes.clone(),
             reloads: 0,
+            is_behind: false,
+            standstills: Vec::new(),
             unreadable: BTreeMap::new(),
         })?;
         Ok(Altered { notices, ..changed_to(catalog) })
@@ -358,7 +360,8 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
     Ok(if taken.is_empty() { String::new() } else { format!(" WITH ({})", taken.join(", ")) })
 }
 
-/// Waits until a source has its snapshot. Fails if it stops first, or keeps failing. Gives why any of its tables has stopped.
+/// Waits until a source has its snapshot, and has caught up. Fails if it stops first, or keeps failing. Gives why any of its
+/// tables has stopped.
 async fn loaded(frontend: &Frontend, id: u64) -> Result<Vec<String>> {
     let (mut last_look, mut retrying) = (Instant::now(), Duration::ZERO);
     let canceled =
@@ -366,7 +369,7 @@ async fn loaded(frontend: &Frontend, id: u64) -> Result<Vec<String>> {
     loop {
         match frontend.node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
-            Some(source) if !source.is_loading => {
+            Some(source) if !source.is_loading && !source.is_behind => {
                 return Ok(source
                     .tables()
                     .iter()

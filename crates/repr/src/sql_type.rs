@@ -47,10 +47,10 @@ pub const PLAIN_TYPES: [SqlType; 23] = {
     ]
 };
 
-/// The names of the [opaque](SqlType::Opaque) types: PostgreSQL's own, and those of common extensions.
+/// The names of the [opaque](SqlType::Opaque) types: PostgreSQL's own, those of common extensions, and one for all the rest.
 const OPAQUE: &str = "bit varbit money timetz xml macaddr macaddr8 tsvector tsquery jsonpath pg_lsn point line lseg box path \
     polygon circle int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange nummultirange \
-    tsmultirange tstzmultirange datemultirange hstore ltree cube geometry geography vector";
+    tsmultirange tstzmultirange datemultirange hstore ltree cube geometry geography vector opaque";
 
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 /// The name that Arrow's metadata gives to a column of UUIDs.

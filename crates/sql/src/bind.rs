@@ -119,6 +119,8 @@ pub struct Binder<'a> {
     zones: zoned::Zones,
     /// Whether anything has been bound otherwise than it would be in UTC.
     pub asked_for_zone: bool,
+    /// Why the definition may be restored, but not made anew.
+    pub objection: Option<Error>,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
@@ -164,6 +166,7 @@ impl<'a> Binder<'a> {
             asked_for_time: false,
             zones: zoned::Zones::default(),
             asked_for_zone: false,
+            objection: None,
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,

@@ -32,6 +32,7 @@ mod salvage;
 mod sequence;
 mod set_aside;
 mod staged_writes;
+mod standstill;
 mod succession;
 mod table;
 mod temporary;
@@ -321,6 +322,8 @@ impl Catalog {
             .filter(|_| !statement.is_restored)
             .try_for_each(|after| after.check_room_for_labels(self))?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
+        let created = altered.catalog.as_ref().zip(altered.created).and_then(|(after, id)| after.by_id(id));
+        created.filter(|_| !statement.is_restored).and_then(|view| view.objection.clone()).map_or(Ok(()), Err)?;
         Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }
 

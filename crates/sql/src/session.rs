@@ -483,6 +483,7 @@ impl Prepared {
     async fn rows(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
+            self.catalog.check_in_step(&self.reads, self.uses_now, source.time())?;
         }
         if let Some(row) = self.target.as_ref().and_then(|_| self.row_from_template(parameters)) {
             return self.literal_batch(&row);

@@ -6,7 +6,8 @@
 //! Each stretch begins where the last one ended, so there is no gap and no repeat, and the subscriber's position is
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
 //!
-//! It follows a relation that is altered or replaced to its next [version](super::versions).
+//! It follows a relation that is altered or replaced to its next [version](super::versions). It fails while its relation is
+//! [out of step](sql::Catalog::ticks_out_of_step), and afterwards gives the changes of those ticks as one, with the next.
 //!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
 //! unnoticed. It can't resume from a time that was never committed, or at which the cluster evaluated SQL differently.
@@ -147,6 +148,9 @@ impl Serving {
         }
         let (scan, named) = versions::at_time(&catalog, &scan, &named, position)?;
         catalog.check_existed(&named, position)?;
+        if !matches!(start, Start::After(_)) {
+            catalog.check_in_step(&named, false, position)?;
+        }
         let evaluator_changed =
             local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
         if matches!(start, Start::After(_)) && position <= evaluator_changed && !scan.evaluates_nothing() {
@@ -276,11 +280,18 @@ impl Subscription {
                 let (news, scan) = hold.while_prompt(self.news_of_version(position)).await?;
                 let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
-                let catalog = self.serving.core.progress.borrow().catalog.clone();
+                let (catalog, committed) = {
+                    let progress = self.serving.core.progress.borrow();
+                    (progress.catalog.clone(), progress.committed)
+                };
                 if catalog.version_at(through) > self.alike_in.newest {
                     Err(query_changed())?;
                 }
-                let switch = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
+                let retired = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
+                let passed_over = catalog.ticks_out_of_step(&self.named, position, through, committed)?;
+                // No time is given from its start on, until its end comes with the difference.
+                let leap = [passed_over, retired.map(|time| time..time)].into_iter().flatten().min_by_key(|it| it.start);
+                let switch = leap.as_ref().map(|leap| leap.start);
                 catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
                 if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {
                     let mut times = hold.during(self.times(scan, news, switch)).await?;
@@ -295,7 +306,7 @@ impl Subscription {
                         deadline::next_part();
                     }
                 }
-                if let Some(time) = switch {
+                if let Some(time) = leap.map(|leap| leap.end) {
                     let old = (self.scan.clone(), std::mem::replace(&mut position, time));
                     self.switch(&catalog, time)?;
                     let rows = versions::difference(&self.serving, old, (self.scan.clone(), time));

@@ -150,6 +150,7 @@ fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) ->
         is_paused: true,
         failure: None,
         is_from_backup: true,
+        standstills: Vec::new(),
         created: None,
         ..old.clone()
     })

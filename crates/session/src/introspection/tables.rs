@@ -43,8 +43,16 @@ const FIXED_OIDS: [(&str, i32); 16] = [
 ];
 const FIRST_CATALOG_OID: i32 = 14_000;
 /// These have the number of `TEXT`, which all drivers know. Each has a modifier by which `format_type` gives its own name.
-pub const EXTENSION_TYPES: [(i32, &str); 7] =
-    [(-2, "citext"), (-3, "hstore"), (-4, "ltree"), (-5, "cube"), (-6, "geometry"), (-7, "geography"), (-8, "vector")];
+pub const EXTENSION_TYPES: [(i32, &str); 8] = [
+    (-2, "citext"),
+    (-3, "hstore"),
+    (-4, "ltree"),
+    (-5, "cube"),
+    (-6, "geometry"),
+    (-7, "geography"),
+    (-8, "vector"),
+    (-9, "opaque"),
+];
 /// Above those of relations.
 const FIRST_DEFAULT_OID: i32 = 3 << 29;
 const FIRST_LABEL_OID: i32 = 7 << 28;

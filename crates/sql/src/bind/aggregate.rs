@@ -122,7 +122,10 @@ impl Binder<'_> {
         };
         let mut order = Vec::new();
         for (key, direction) in sort_keys(order_by)? {
-            order.push((self.decided(key)?, direction));
+            order.push((self.decided(key).and_then(|key| self.with_order(key))?, direction));
+        }
+        if let ("min" | "max", [value]) = (name.as_str(), &args[..]) {
+            self.with_order(value.clone())?;
         }
         if distinct && order.iter().any(|(key, _)| !args.contains(key)) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";

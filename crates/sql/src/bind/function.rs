@@ -168,7 +168,7 @@ impl Binder<'_> {
             }
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), args.to_vec())?;
-                let extreme = match values[0].data_type() {
+                let extreme = match self.with_order(values[0].clone())?.data_type() {
                     reference @ SqlType::Reference(_) => {
                         let numbers = values.into_iter().map(|value| self.as_number(value)).collect();
                         self.convert(borrowed(name, numbers)?, &reference)

@@ -43,7 +43,7 @@ impl Binder<'_> {
         let mut args = arguments(call.args)?.into_iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
         let keys = sort_keys(call.within_group)?;
         for (key, _) in &keys {
-            args.push(self.decided(key)?);
+            args.push(self.decided(key).and_then(|key| self.with_order(key))?);
         }
         let (fraction, value) = match (name, &args[..], keys.len()) {
             ("mode", [value], 1) => (build::null(&SqlType::Float64), value.clone()),

@@ -208,7 +208,7 @@ impl Binder<'_> {
         })
     }
 
-    fn is_one_off(&self) -> bool {
+    pub(super) fn is_one_off(&self) -> bool {
         self.session.is_some() && !self.names.is_settled
     }
 }

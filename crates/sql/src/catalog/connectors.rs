@@ -10,6 +10,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::standstill::Standstill;
 use super::{Catalog, ColumnId, Notice, Relation};
 use crate::{ConnectorObject, Error, Result, SqlState};
 
@@ -46,6 +47,12 @@ pub struct Connector {
     pub reloads: u32,
     /// Whether the last of them, or the first, has yet to take effect.
     pub is_loading: bool,
+    /// Whether a source has yet to catch up since it was last loading, or had stopped. Only the source itself clears it.
+    #[serde(default)]
+    pub is_behind: bool,
+    /// When it was behind, in order.
+    #[serde(default)]
+    pub standstills: Vec<Standstill>,
     /// Those of a source's tables that can't be read at every time.
     pub unreadable: BTreeMap<RelationId, Unreadable>,
 }

@@ -194,6 +194,7 @@ impl Catalog {
         let bound = binder.plan(&statement.query)?;
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;
+        view.objection = binder.objection.take();
         view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
         view.inputs = binder.inputs_to_save().into();
         view.alike_in = binder.gate.alike;

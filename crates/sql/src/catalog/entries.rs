@@ -205,7 +205,7 @@ impl Catalog {
         match (name.strip_prefix(CONNECTOR_PREFIX), name.strip_prefix(SECRET_PREFIX), entry) {
             (Some(_), _, Some((time, bytes))) => {
                 let mut connector: Connector = decode(name, bytes)?;
-                connector.created.get_or_insert(time);
+                connector.stamp(time);
                 self.connectors.insert(connector.id, Arc::new(connector));
             }
             (Some(id), _, None) => _ = self.connectors.remove(&decode(name, id.as_bytes())?),

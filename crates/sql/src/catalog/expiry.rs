@@ -41,10 +41,10 @@ impl Expiry {
         self.instant.columns().contains(&self.columns[position])
     }
 
-    /// Whether every row of a signed batch has expired by `time`.
-    pub fn has_passed_for_all(&self, signed: &RecordBatch, time: Time) -> Result<bool> {
+    /// Whether each row of a signed batch has expired by `time`.
+    pub fn has_passed(&self, signed: &RecordBatch, time: Time) -> Result<BooleanArray> {
         let has_expired = Planning::Statement.run(|| Ok(self.is_before(time)))?;
-        Ok(self.evaluate(&has_expired, signed)?.as_boolean().true_count() == signed.num_rows())
+        Ok(self.evaluate(&has_expired, signed)?.as_boolean().clone())
     }
 
     fn is_before(&self, time: Time) -> Scalar {

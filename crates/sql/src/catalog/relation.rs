@@ -62,6 +62,8 @@ pub struct Relation {
     pub(crate) zone: crate::Zone,
     /// Whether a view would be planned otherwise in UTC.
     pub(crate) asks_for_zone: bool,
+    /// Why a view may be restored, but not made anew.
+    pub(crate) objection: Option<Error>,
     /// Whether it would mean something else in the current edition, once a tool has asked.
     pub(crate) needs_its_edition: std::sync::OnceLock<bool>,
     /// The tables whose primary keys let a view use columns that it does not group by.
@@ -182,6 +184,7 @@ impl Relation {
             sql: definition.sql.clone(),
             zone: crate::Zone::default(),
             asks_for_zone: false,
+            objection: None,
             needs_its_edition: std::sync::OnceLock::new(),
             grouped_by_key: Vec::new(),
             depends_on: Vec::new(),

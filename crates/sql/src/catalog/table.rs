@@ -169,8 +169,7 @@ impl TableColumn {
     pub(super) fn warning(&self) -> Option<String> {
         let spelled = crate::statement::parse_type(&self.data_type).ok()?;
         let own = crate::types::Declared::of(&spelled, super::Edition::CURRENT).ok()?.data_type();
-        let what =
-            "are kept as the texts that they are given as: nothing checks or compares them, and they sort as texts";
+        let what = "are kept as the texts that they are given as: nothing checks, compares or sorts them";
         matches!(own.item().unwrap_or(&own), crate::SqlType::Opaque(_))
             .then(|| format!("the {own} values of column \"{}\" {what}", self.name))
     }

@@ -96,6 +96,7 @@ impl Prepared {
         }
         let verdict = self.verdict().filter(|verdict| !matches!(verdict, Verdict::Never))?;
         self.catalog.check_sources_of(&self.named, time).ok()?;
+        self.catalog.check_in_step(&self.reads, self.uses_now, time).ok()?;
         let lookup = Planning::Statement.run(|| {
             if let Verdict::Always(program) = verdict {
                 let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);

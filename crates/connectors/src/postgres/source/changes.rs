@@ -80,6 +80,15 @@ impl TableChanges {
         Ok(())
     }
 
+    /// The transaction that created `partition` may have truncated it too, which leaves no trace. `is_later` is as for labels.
+    pub fn check_partition(&self, partition: Oid, is_later: impl Fn(Xid) -> bool) -> Result<(), Loss> {
+        let mut known = self.table.shape.traces.iter().flat_map(|traces| &traces.partitions);
+        match known.any(|it| it.oid == partition && is_later(it.last_link().1)) {
+            true => Err(self.reload("a partition that the same transaction may have created")),
+            false => Ok(()),
+        }
+    }
+
     /// The log has a label by the name that it then had. `is_later` says whether a transaction began no earlier than the one that
     /// made `change`. A name that such a one gave may have been another label's, and one that it took away is unknown to us.
     pub fn check_labels(&self, change: &Change, is_later: impl Fn(Xid) -> bool) -> Result<(), Loss> {

@@ -3,7 +3,9 @@
 //! Two shapes may be days apart, and all that was done and undone between them counts. So a difference has the table copied again
 //! unless a rule here shows that the log has all that happened to its rows. A fact without a rule is never passed over.
 
-use super::shape::{Column, Enum, Shape};
+use std::collections::HashSet;
+
+use super::shape::{Column, Enum, Partition, Shape};
 
 #[derive(Debug, PartialEq)]
 pub enum Drift {
@@ -65,15 +67,16 @@ impl Shape {
         }
         let Some(now) = &later.traces else { return shape };
         let before = self.traces.as_ref().unwrap_or(now);
+        shape.take_born_partitions(later, &now.partitions);
         let traces = shape.traces.insert(before.clone());
         // They follow from its other facts.
-        traces.links.clone_from(&now.links);
+        (traces.links, traces.partitions) = (now.links.clone(), now.partitions.clone());
 
         // Rows are rewritten only into a new file. `TRUNCATE`, which is in the log unless it is of one partition, and
         // `VACUUM FULL` make one too. But they keep the table of large values, which `ALTER` replaces. Without that proof,
         // no column may have been altered, and the table must be one that can't have been unlogged. Either way the older
         // rows' value of a new column is no longer in the catalog.
-        let keeps_rows = self.files == later.files
+        let keeps_rows = shape.files == later.files
             || !self.is_partitioned
                 && before.column_count == now.column_count
                 && self.columns.len() == later.columns.len()
@@ -102,6 +105,25 @@ impl Shape {
         shape
     }
 
+    /// A partition that was created beneath a published root has had no row that the log lacks. `all` are those of `later`.
+    fn take_born_partitions(&mut self, later: &Self, all: &[Partition]) {
+        let known = HashSet::<_>::from_iter(self.files.iter().map(|(partition, _)| *partition));
+        let (old, new): (Vec<_>, Vec<_>) = all.iter().partition(|it| known.contains(&it.oid));
+        let parents = HashSet::<_>::from_iter(old.iter().map(|it| it.last_link().0).chain([""]));
+        if new.is_empty() || !new.iter().all(|it| it.is_born && parents.contains(it.last_link().0)) {
+            return;
+        }
+        let links = |partitions: Vec<&Partition>| Vec::from_iter(partitions.iter().map(|it| &*it.links)).join(",");
+        let Some((start, end)) = later.version.rsplit_once(&links(Vec::from_iter(all))) else { return };
+        // With no partition, the version lacks that part and its blank.
+        let start = if old.is_empty() { start.strip_suffix(' ').unwrap_or(start) } else { start };
+        if self.version == [start, &links(old), end].concat() {
+            self.version.clone_from(&later.version);
+            self.files.extend(later.files.iter().filter(|(partition, _)| !known.contains(partition)));
+            self.files.sort_unstable();
+        }
+    }
+
     /// Names what differs in `other`.
     fn difference<'a>(&self, other: &'a Self) -> &'a str {
         let (Some(ours), Some(theirs)) = (&self.traces, &other.traces) else { return "its definition" };
@@ -119,7 +141,7 @@ impl Column {
         // The first matters only beside a new file. The others follow from the column's type and its facts.
         (self.version, self.missing) = (later.version.clone(), later.missing.clone());
         (self.base, self.outer_base) = (later.base.clone(), later.outer_base.clone());
-        self.has_alterable_type = later.has_alterable_type;
+        (self.type_name, self.has_alterable_type) = (later.type_name.clone(), later.has_alterable_type);
         if self.facts.is_none() && self.enum_type.is_none() {
             self.enum_type.clone_from(&later.enum_type);
         }

@@ -171,7 +171,7 @@ fn delete_expired(
         return Ok(None);
     }
     let rows = UInt32Array::from_iter_values(unfilled.iter().map(|&(row, _)| row as u32));
-    if !expiry.has_passed_for_all(&take_record_batch(signed, &rows)?, time)? {
+    if expiry.has_passed(&take_record_batch(signed, &rows)?, time)?.true_count() < rows.len() {
         return Ok(None);
     }
     let (diffs, values) = signed.columns().split_last().expect("a signed batch has counts");

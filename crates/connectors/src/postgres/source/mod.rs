@@ -3,10 +3,12 @@
 //! Its position is a place in the upstream's log. Our tables hold exactly the transactions that committed before it, since
 //! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
 
+mod catch_up;
 mod changes;
 mod dead_rows;
 mod drift;
 mod events;
+mod expired;
 mod filter;
 mod gaps;
 mod history;
@@ -35,6 +37,7 @@ use crate::options::{Options, invalid};
 use crate::statements::{erase_positions, position_name};
 use crate::task::{Failure, Task};
 use replication::Replication;
+pub(crate) use shape::OTHER_TYPE;
 use tables::EXPIRES_AT;
 use upstream::{NOT_READY, Upstream, slot_name};
 

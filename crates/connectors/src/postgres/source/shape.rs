@@ -15,6 +15,9 @@ use tokio_postgres::types::Type;
 use super::pgoutput::{Oid, Xid};
 use crate::statements::apply;
 
+/// Our stored type for all those whose names we don't know.
+pub const OTHER_TYPE: &str = "opaque";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     pub oid: Oid,
@@ -60,6 +63,26 @@ pub struct Traces {
     pub unlogged_partition: Option<String>,
     #[serde(default)]
     pub links: Links,
+    /// Those that have rows, in the order of their ids.
+    #[serde(default)]
+    pub partitions: Vec<Partition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partition {
+    pub oid: Oid,
+    /// For each step down from the root, a `/` and the transaction that attached it. All of them are part of the root's version.
+    pub links: String,
+    /// Whether it is known to have been created as a partition, to have stayed one, and to have its first file.
+    pub is_born: bool,
+}
+
+impl Partition {
+    /// The links down to its parent, and the transaction that made its own.
+    pub fn last_link(&self) -> (&str, Xid) {
+        let (above, own) = self.links.rsplit_once('/').unwrap_or_default();
+        (above, own.parse().unwrap_or_default())
+    }
 }
 
 /// Where a row of the catalog that came and went would have changed what the log has of the table.
@@ -84,6 +107,8 @@ pub struct Column {
     /// The same beneath only one, which is all that the first release knows.
     #[serde(flatten)]
     pub outer_base: Base,
+    /// The name of its base, unless that was made in SQL. Only this tells one extension's type from another.
+    pub type_name: Option<String>,
     #[serde(alias = "inner_enum")]
     pub enum_type: Option<Enum>,
     /// Whether its values are printed with the names of tables, roles or the like.
@@ -212,7 +237,7 @@ impl Column {
     /// Whether the column that we made for this one can hold the values of `other`. A shape without facts is of a release that
     /// made text of some domains.
     fn can_hold(&self, other: &Self) -> bool {
-        self.portable_type() == other.portable_type()
+        self.portable_type() == other.portable_type() && (self.type_name.is_none() || self.type_name == other.type_name)
             || self.facts.is_none()
                 && (self.type_oid, self.modifier) == (other.type_oid, other.modifier)
                 && self.enum_type.is_none()
@@ -224,7 +249,7 @@ impl Column {
         (Type::from_oid(self.base().oid), self.base().declared.as_deref(), enum_type)
     }
 
-    /// The closest type that our tables accept, which in the end is text.
+    /// The closest type that our tables accept, which in the end is one that is only stored. Text would compare wrongly.
     fn sql_type(&self, is_key: bool) -> String {
         let ours = Type::from_oid(self.base().oid).and_then(|known| pg_types::sql_type(&known));
         let declared = self.base().declared.clone().filter(|name| ours.is_some() || name == "citext");
@@ -238,6 +263,18 @@ impl Column {
             let statement = format!("CREATE TABLE t (c {name}{})", if is_key { " PRIMARY KEY" } else { "" });
             apply(&mut Catalog::default(), &statement).is_ok()
         };
-        declared.into_iter().chain(plain).find(is_accepted).unwrap_or_else(|| SqlType::Text.to_string())
+        declared.into_iter().chain(plain).find(is_accepted).unwrap_or_else(|| self.stored_type())
+    }
+
+    /// It is qualified, since a user's type may have its name.
+    fn stored_type(&self) -> String {
+        let built_in = Type::from_oid(self.base().oid);
+        // The items of an array of boxes are not parted by commas.
+        let item = built_in.as_ref().and_then(pg_types::item_type).filter(|item| **item != Type::BOX);
+        let name = item.or(built_in.as_ref()).map(Type::name).or(self.type_name.as_deref());
+        match name.filter(|name| SqlType::opaque(name).is_some()) {
+            Some(name) => format!("pg_catalog.{name}{}", if item.is_some() { "[]" } else { "" }),
+            None => format!("pg_catalog.{OTHER_TYPE}"),
+        }
     }
 }

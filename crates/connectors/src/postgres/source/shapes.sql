@@ -24,6 +24,7 @@ WITH RECURSIVE within (type, oid, modifier, path) AS (
         max(t.oid) FILTER (WHERE is_base) AS oid,
         max(modifier) FILTER (WHERE is_base) AS modifier,
         max(t.typname::text) FILTER (WHERE is_base) AS name,
+        bool_or(t.typtype = 'b') FILTER (WHERE is_base) AS is_primitive,
         json_agg(json_build_object(
             'name', (SELECT name FROM enum_names WHERE oid = t.oid),
             'is_array', NOT is_base,
@@ -93,6 +94,7 @@ SELECT json_build_object(
         'has_column_list', own.prattrs IS NOT NULL,
         'is_via_root', p.pubviaroot,
         'unlogged_partition', leaves.unlogged,
+        'partitions', leaves.partitions,
         'links', json_build_object(
             'parents', leaves.parents,
             'publication', p.oid::int8,
@@ -120,6 +122,7 @@ SELECT json_build_object(
                 WHEN greatest(a.atttypmod, base.modifier) >= 0 THEN format_type(base.oid, greatest(a.atttypmod, base.modifier))
                 WHEN base.name = 'citext' THEN 'citext'
             END),
+            'type_name', CASE WHEN base.is_primitive THEN base.name END,
             'enum_type', base.enum_type,
             'names_objects', base.names_objects,
             'has_alterable_type', base.is_alterable,
@@ -167,6 +170,11 @@ CROSS JOIN LATERAL (
     SELECT coalesce(bool_and(relreplident = 'f'), false) AS are_full, min(oid) AS oldest,
         min(relname::text) FILTER (WHERE kind <> 'r' OR relpersistence <> 'p') AS unlogged,
         string_agg(links, ',' ORDER BY oid) AS links,
+        coalesce(json_agg(json_build_object('oid', oid::int8, 'links', links, 'is_born', links <> '' AND relfilenode = oid AND (
+            -- One command makes the rows of all columns. An `ATTACH` or a `DETACH` replaces all but those of the system's.
+            SELECT count(DISTINCT concat(xmin, ' ', cmin)) = 1 AND bool_and(xmax = '0') AND bool_or(attinhcount > 0)
+            FROM pg_attribute WHERE attrelid = below.oid AND attnum IN (-1, 1)
+        )) ORDER BY oid) FILTER (WHERE links <> ''), '[]') AS partitions,
         ARRAY(SELECT oid::int8 FROM below WHERE kind = 'p' ORDER BY 1) AS parents,
         coalesce(json_agg(json_build_array(oid::int8, relfilenode::int8) ORDER BY oid), '[]') AS files
     FROM below JOIN pg_class USING (oid) WHERE kind <> 'p'

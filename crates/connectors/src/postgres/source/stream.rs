@@ -20,6 +20,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::catch_up::CatchUp;
 use super::changes::TableChanges;
 use super::drift::Loss;
 use super::events::Events;
@@ -31,7 +32,7 @@ use super::pgoutput::{self, Change, Event, Message, Oid, Xid};
 use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
 use super::upstream::{Horizon, Upstream, slot_name};
 use super::widen::Widening;
-use super::{resume, review, stage_part};
+use super::{expired, resume, review, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
 use crate::task::{Failure, Progress, Task};
 
@@ -44,7 +45,7 @@ const IDLE_TURN_SPACING: Duration = Duration::from_millis(200);
 const REST_A_REVIEW_TIME: u32 = 4;
 const IDLE_REST_A_REVIEW_TIME: u32 = 20;
 /// However slow the last review was, the next for a write's sake waits no longer. An idle one waits at least so long.
-const REVIEW_SPACING: Duration = Duration::from_secs(1);
+pub const REVIEW_SPACING: Duration = Duration::from_secs(1);
 /// A write is full at this share of a staged write's part, and a transaction is staged once it passes a whole one.
 const WRITES_A_PART: usize = 4;
 /// From 1970 to 2000, where PostgreSQL's times begin.
@@ -108,6 +109,8 @@ struct Stream<'a> {
     reviewed: Horizon,
     /// An end of the log that has not been received yet, and when it was seen.
     unreached: Option<(Lsn, SystemTime)>,
+    /// While the source is behind.
+    catch_up: Option<CatchUp>,
 }
 
 /// Returns once a table has gained a column or a label, and is then to be called again.
@@ -158,6 +161,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
         last_review: (Instant::now(), Duration::ZERO),
         reviewed,
         unreached: None,
+        catch_up: None,
     };
     let Err(end) = stream.run(log.first).await;
     let has_staged_backlog = stream.has_staged_backlog;
@@ -184,6 +188,8 @@ async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Res
 impl Stream<'_> {
     async fn run(&mut self, first: Option<Event>) -> Result<std::convert::Infallible, End> {
         self.review().await?;
+        let is_behind = self.task.current(&self.task.node.known_catalog())?.is_behind;
+        self.catch_up = is_behind.then(|| CatchUp::to((self.reviewed.log_end, self.last_review.0)));
         if let Some(first) = first {
             self.take(first).await?;
         }
@@ -281,11 +287,29 @@ impl Stream<'_> {
         if has_write && self.is_reviewed() {
             self.send().await?;
         }
+        self.end_standstill().await?;
         self.confirm_and_report()?;
-        let is_idle = self.in_flight.is_empty() && self.unsent_since.is_none();
+        let is_idle = self.in_flight.is_empty() && self.unsent_since.is_none() && self.catch_up.is_none();
         self.last_turn = Instant::now();
         self.next_turn = self.last_turn + if is_idle { IDLE_TURN_SPACING } else { WRITE_SPACING };
         Ok(())
+    }
+
+    /// Lets our tables be read beside others again, if they have caught up.
+    async fn end_standstill(&mut self) -> Result<()> {
+        let is_all_sent = self.unsent_since.is_none() && !self.widening.is_pending();
+        let written = if is_all_sent { self.received } else { self.sent.0 };
+        let latest = (self.reviewed.log_end, self.last_review.0);
+        if self.catch_up.take_if(|rounds| rounds.is_done(written, latest, Instant::now())).is_none() {
+            return Ok(());
+        }
+        self.writer.flush().await?;
+        self.writer.confirm_claim().await?;
+        let go_on = |_: &mut _, source: &mut sql::Connector| {
+            source.is_behind = false;
+            Ok(())
+        };
+        self.task.alter(go_on).await
     }
 
     fn is_reviewed(&self) -> bool {
@@ -299,7 +323,7 @@ impl Stream<'_> {
     async fn send(&mut self) -> Result<(), End> {
         let position = history::position(self.received, self.last_commit);
         let batches = self.take_batches().await?;
-        if self.staged.is_some() || self.widening.is_pending() {
+        if self.staged.is_some() || self.widening.is_pending() || batches.iter().any(expired::may_leave_negative) {
             let staged = self.stage(batches).await?;
             self.finish_part().await?;
             self.staged = None;
@@ -352,7 +376,10 @@ impl Stream<'_> {
         self.finish_part().await?;
         if !batches.is_empty() {
             let staged = staged.clone();
-            let write = tokio::spawn(async move { stage_part(|| staged.write(batches.clone())).await });
+            let write = tokio::spawn(async move {
+                stage_part(|| staged.write(batches.clone())).await?;
+                expired::cancel_negative(&staged, &batches).await
+            });
             self.part_under_way = Some(AbortOnDropHandle::new(write));
         }
         self.confirm_and_report().map(|()| staged)
@@ -459,6 +486,9 @@ impl Stream<'_> {
         let mut outcome = table.set_layout(self.layouts.of(oid).ok_or_else(unannounced)?);
         if let Some(layout) = partition.and_then(|partition| self.layouts.of(partition)) {
             outcome = outcome.and(table.set_partition(layout));
+        }
+        if let Some((partition, open)) = partition.zip(self.open_transaction) {
+            outcome = outcome.and(table.check_partition(partition, |xid| self.reviewed.is_since(open, xid)));
         }
         let Err(loss) = outcome else { return Ok(()) };
         Ok(self.lose(oid, loss).await?)

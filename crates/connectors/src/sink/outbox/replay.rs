@@ -81,7 +81,7 @@ impl Feed {
     }
 
     /// `has_start` says that the destination has the time of `start`. A sink that merges then needs no other before the latest,
-    /// and so passes over those at which a source's table had stopped.
+    /// and so passes over those at which a source's table had stopped, or stood still.
     pub fn unchecked(&self, start: Start, has_start: bool) -> Changes {
         let Self { node, scan, merge, .. } = self.clone();
         let (relation, skips) = (scan.relation().clone(), merge && has_start);
@@ -91,7 +91,9 @@ impl Feed {
                 let change = change?;
                 if skips && start != Start::SnapshotAt(change.time) {
                     let catalog = node.known_catalog();
-                    catalog.check_sources_of(catalog.current(relation.lineage).cloned().as_slice(), change.time)?;
+                    let current = catalog.current(relation.lineage).cloned();
+                    catalog.check_sources_of(current.as_slice(), change.time)?;
+                    catalog.check_in_step(current.as_slice(), false, change.time)?;
                 }
                 yield change;
             }

@@ -9,6 +9,7 @@ use tokio_postgres::Client;
 use tokio_postgres::types::{Oid, Type};
 
 use crate::postgres::describe;
+use crate::postgres::source::OTHER_TYPE;
 use crate::sink::Columns;
 
 const FIND_TABLE: &str = "
@@ -103,7 +104,7 @@ impl Target {
     /// Fails if a column would round or cut a value in silence. One that is too small for a value says so by itself.
     pub fn check_types(&self, columns: &Columns) -> Result<()> {
         for (field, modifier) in columns.schema.fields().iter().zip(&columns.modifiers) {
-            let ours = SqlType::of_field(field);
+            let ours = type_of(field);
             let theirs = self.columns.iter().find(|column| column.name == *field.name());
             if let Some(Column { name, declared, .. }) = theirs.filter(|it| !it.keeps(&ours, *modifier)) {
                 let message =
@@ -130,7 +131,7 @@ impl Target {
     /// The column for `field`, unless it surely keeps all the `texts`, and a condition for that it would change the text `v`.
     pub fn doubt(&self, field: &Field, texts: &StringArray) -> Option<(&Column, String)> {
         let column = self.columns.iter().find(|it| it.name == *field.name())?;
-        Some((column, column.changes(&SqlType::of_field(field), texts)?))
+        Some((column, column.changes(&type_of(field), texts)?))
     }
 }
 
@@ -226,7 +227,7 @@ impl Column {
             (&Type::FLOAT4, _) => *ours == SqlType::Float32 || digits <= 6,
             (&Type::FLOAT8, _) => matches!(ours, SqlType::Float32 | SqlType::Float64) || digits <= 15,
             (&Type::NUMERIC, Some(modifier)) => scale <= scale_in(modifier),
-            (&Type::MONEY, _) => scale <= 2,
+            (&Type::MONEY, _) => scale <= 2 || matches!(ours, SqlType::Opaque(name) if &**name == "money"),
             (&Type::INT2 | &Type::INT4 | &Type::INT8, _) => scale <= 0 || digits == u8::MAX,
             (&Type::DATE | &Type::TIME | &Type::TIMETZ, _) if is_timestamp => false,
             (&Type::TIME, _) if is_timetz(ours) => false,
@@ -242,6 +243,16 @@ impl Column {
             }
             _ => true,
         }
+    }
+}
+
+/// As PostgreSQL knows it. Nothing is known of a value of our [`OTHER_TYPE`] but its text.
+fn type_of(field: &Field) -> SqlType {
+    let ours = SqlType::of_field(field);
+    match ours.item().unwrap_or(&ours) {
+        SqlType::Opaque(name) if &**name == OTHER_TYPE && ours.item().is_some() => SqlType::Text.array(),
+        SqlType::Opaque(name) if &**name == OTHER_TYPE => SqlType::Text,
+        _ => ours,
     }
 }
 

@@ -1,0 +1,123 @@
+//! While a source takes a snapshot, and until it has caught up after that, its tables *stand still* at an old commit of the upstream.
+//!
+//! By themselves they are then still right. Beside the clock, or a table that moves on, they would show what never was: a trip
+//! that is overdue, though it has arrived. So nothing that reads both can be read at those times, then or later.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use repr::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Connector, Relation, System};
+use crate::{Error, Result, SqlState};
+
+/// They are part of a source's entry, which stays small. Older ones count as one, with the times between them.
+const MAX_STANDSTILLS: usize = 64;
+
+/// The ticks from `from` on, and before `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standstill {
+    from: Time,
+    until: Option<Time>,
+}
+
+impl Connector {
+    /// Takes note of the tick that has committed it as it is.
+    pub(super) fn stamp(&mut self, time: Time) {
+        self.created.get_or_insert(time);
+        let has_stopped = self.failure.is_some() && self.system == System::Postgres && !self.tables().is_empty();
+        self.is_behind |= self.is_loading || has_stopped;
+        match self.standstills.last_mut().filter(|last| last.until.is_none()) {
+            None if self.is_behind => self.standstills.push(Standstill { from: time, until: None }),
+            Some(last) if !self.is_behind => last.until = Some(time),
+            _ => {}
+        }
+        if self.standstills.len() > MAX_STANDSTILLS {
+            self.standstills[0].from = self.standstills.remove(0).from;
+        }
+    }
+}
+
+impl Catalog {
+    /// Fails if `relations`, and the clock if that is read too, are out of step at `time`.
+    pub fn check_in_step(&self, relations: &[Arc<Relation>], reads_clock: bool, time: Time) -> Result<()> {
+        let found = self.out_of_step(relations, reads_clock, time, time);
+        found.map_or(Ok(()), |(standstill, why)| Err(standstill.refusal(&why)))
+    }
+
+    /// The first ticks that a subscriber of `relations` must pass over, if any is later than `after` and no later than `through`.
+    /// Fails if they have not ended by the `committed` time.
+    pub fn ticks_out_of_step(
+        &self,
+        relations: &[Arc<Relation>],
+        after: Time,
+        through: Time,
+        committed: Time,
+    ) -> Result<Option<Range<Time>>> {
+        let first = Time(after.0 + 1);
+        let Some((standstill, why)) = self.out_of_step(relations, false, first, through) else { return Ok(None) };
+        let until = standstill.until.filter(|until| *until <= committed).ok_or_else(|| standstill.refusal(&why))?;
+        Ok(Some(standstill.from.max(first)..self.end_of_all(relations, until, committed)?))
+    }
+
+    /// The first tick from `time` on at which no source stands still. Another may have begun to before the last went on.
+    fn end_of_all(&self, relations: &[Arc<Relation>], mut time: Time, committed: Time) -> Result<Time> {
+        while let Some((standstill, why)) = self.out_of_step(relations, false, time, time) {
+            time = standstill.until.filter(|until| *until <= committed).ok_or_else(|| standstill.refusal(&why))?;
+        }
+        Ok(time)
+    }
+
+    /// The earliest standstill that has any of the times `first..=last` and matters to such a read, and why it does.
+    fn out_of_step(
+        &self,
+        relations: &[Arc<Relation>],
+        mut reads_clock: bool,
+        first: Time,
+        last: Time,
+    ) -> Option<(Standstill, String)> {
+        let is_met = |it: &&Standstill| it.from <= last && it.until.is_none_or(|until| first < until);
+        let standing = self.connectors().filter_map(|source| Some((source, *source.standstills.iter().find(is_met)?)));
+        let mut standing = Vec::from_iter(standing);
+        if standing.is_empty() {
+            return None;
+        }
+        standing.sort_by_key(|(_, standstill)| standstill.from);
+        let mut unvisited = BTreeSet::from_iter(relations.iter().map(|relation| relation.id));
+        let (mut visited, mut tables) = (BTreeSet::new(), Vec::new());
+        while let Some(id) = unvisited.pop_last() {
+            match self.by_id(id).filter(|_| visited.insert(id)) {
+                None => {}
+                Some(table) if table.is_table() => tables.push(table),
+                Some(view) => {
+                    unvisited.extend(&view.depends_on);
+                    reads_clock |= view.layout.as_ref().is_some_and(|it| self.plan.follows_the_clock(it.arrangement));
+                }
+            }
+        }
+        standing.into_iter().find_map(|(source, standstill)| {
+            let is_its = |table: &&&Arc<Relation>| source.tables().contains(&table.lineage);
+            let still = tables.iter().find(is_its)?;
+            let other = tables.iter().find(|table| !is_its(table)).map(|table| format!("table \"{}\"", table.name));
+            let moving = reads_clock.then(|| "now()".to_owned()).or(other)?;
+            Some((standstill, format!("table \"{}\" can't be read together with {moving}", still.name)))
+        })
+    }
+}
+
+impl Standstill {
+    fn refusal(self, why: &str) -> Error {
+        let (when, hint) = match self.until {
+            None => (
+                "until its source has a snapshot and has caught up".to_owned(),
+                "Try again then. system.sources says how far the source has come, or why it has stopped.",
+            ),
+            Some(until) => {
+                (format!("from time {} until {until}, when its source had caught up", self.from), "Read a later time.")
+            }
+        };
+        Error::new(SqlState::new(b"55000"), format!("{why} {when}")).with_hint(hint)
+    }
+}
