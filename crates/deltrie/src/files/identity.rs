@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -29,10 +29,10 @@ pub const LABEL: &str = "label ";
 /// One of a run's files.
 pub struct File {
     pub input: Input,
-    pub label: String,
+    label: String,
     /// The label that it has by default.
-    pub name: String,
-    pub checksum: String,
+    name: String,
+    checksum: String,
     /// A hash of its label, its checksum and all else that decides its rows.
     id: u128,
     /// What `id` is under the default label.
@@ -75,9 +75,17 @@ impl File {
         table.load_name(&format!("rows {:032x}", self.id))
     }
 
-    /// A label that no other bytes will be given.
-    pub fn unique_label(&self) -> String {
-        format!("{}@{:08x}", self.name, self.id as u32)
+    /// The refusal of a file whose rows may be in the table. The label that it advises is one that no other bytes are given.
+    pub fn may_double(&self, why: &str) -> anyhow::Error {
+        anyhow!(
+            "{why}, so this added nothing. If its rows are new, or once you have deleted those that are in, load this file \
+             alone with --label {}",
+            quoted(&format!("{}@{:08x}", self.name, self.id as u32))
+        )
+    }
+
+    pub fn label_is_taken(&self) -> anyhow::Error {
+        self.may_double(&format!("the label {} was used for other bytes or options", quoted(&self.label)))
     }
 
     /// Its checksum says nothing of rows that were read after a change.
@@ -190,6 +198,11 @@ fn twins_before(alike: &mut Vec<PathBuf>, real_path: &Path) -> usize {
 /// What its folders say of a file's rows.
 fn partition(input: &Input) -> Vec<(&String, &Option<String>)> {
     input.partitions.iter().map(|partition| (&partition.column, &partition.value)).collect()
+}
+
+/// As a shell takes it.
+fn quoted(word: &str) -> String {
+    shlex::try_quote(word).map_or_else(|_| word.to_owned(), String::from)
 }
 
 fn stamp(path: &Path) -> Result<(u64, SystemTime)> {

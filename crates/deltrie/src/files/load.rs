@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::{Cluster, OutOfSequence};
@@ -120,15 +120,13 @@ impl Run<'_> {
             self.labels.claim(file).await?;
             return self.require_rows(file, loaded_at).await.map(|()| None);
         }
-        let taken =
-            || may_double(file, format!("the label {} was used for other bytes or options", quoted(&file.label)));
-        ensure!(!self.labels.is_taken(file), taken());
+        ensure!(!self.labels.is_taken(file), file.label_is_taken());
 
         let (client, input, options) = (&mut self.cluster.client(0), &file.input, self.options);
         let (table, mut load) = (self.definition.table()?, file.load_name(self.definition));
         // In this order, since a load's cuts are stored before its first batch.
         let (batches, mut cuts) = (send::saved_batches(client, &load).await?, Cuts::read(client, &load).await?);
-        ensure!(batches == 0 || cuts.is_some(), may_double(file, "a part of it came in with a restore"));
+        ensure!(batches == 0 || cuts.is_some(), file.may_double("a part of it came in with a restore"));
         let before = cuts.iter().flat_map(Cuts::batches).take(batches as usize).sum();
         let sent = Tally { before, batches, ..Tally::default() };
         self.require_rows_of(file, &load).await?;
@@ -143,8 +141,7 @@ impl Run<'_> {
         };
         let mut is_earlier = false;
         if cuts.is_none()
-            && let found = self.earlier.load_of(file, &first, self.emptied.is_some()).await
-            && let Some(earlier) = found.map_err(|why| may_double(file, format!("{why:#}")))?
+            && let Some(earlier) = self.earlier.load_of(file, &first, self.emptied.is_some()).await?
         {
             self.require_rows_of(file, &earlier).await?;
             (load, is_earlier) = (earlier, true);
@@ -155,7 +152,7 @@ impl Run<'_> {
         file.require_unchanged().map_err(stopped)?;
         // A file that goes on with an earlier release's load may yet prove to differ from it.
         if !is_earlier && cuts.is_none() {
-            ensure!(self.labels.claim(file).await?, taken());
+            ensure!(self.labels.claim(file).await?, file.label_is_taken());
             cuts = Some(own_cuts.store(client, &load).await?);
         }
 
@@ -174,8 +171,7 @@ impl Run<'_> {
             cuts: cuts.as_ref(),
         };
         let tally = match send(self.cluster, &load, self.definition, parts, conversion, sent).await {
-            Err(error) if is_earlier && error.is::<Changed>() => bail!(may_double(
-                file,
+            Err(error) if is_earlier && error.is::<Changed>() => bail!(file.may_double(
                 "a file with this name and first row was loaded before, and went on differently or can't be compared"
             )),
             Err(error) if error.is::<OutOfSequence>() => bail!("another run has loaded more of it. Run this again"),
@@ -215,20 +211,6 @@ impl Run<'_> {
         );
         Ok(())
     }
-}
-
-/// Refuses a file whose rows may be in the table.
-fn may_double(file: &File, why: impl std::fmt::Display) -> anyhow::Error {
-    anyhow!(
-        "{why}, so this added nothing. If its rows are new, or once you have deleted those that are in, load this file \
-         alone with --label {}",
-        quoted(&file.unique_label())
-    )
-}
-
-/// As a shell takes it.
-fn quoted(word: &str) -> String {
-    shlex::try_quote(word).map_or_else(|_| word.to_owned(), String::from)
 }
 
 pub(super) fn retracts(rows: &RecordBatch) -> bool {

@@ -85,7 +85,7 @@ impl<'a> Earlier<'a> {
             return Ok(None);
         }
         if let Some((number, _)) = self.mark("file", file).await? {
-            ensure!(number != RESTORED, "a part of it came in with a restore");
+            ensure!(number != RESTORED, file.may_double("a part of it came in with a restore"));
             return Ok(Some(self.table.load_name(&format!("{number:016x}"))));
         }
         if is_table_empty {
@@ -101,13 +101,17 @@ impl<'a> Earlier<'a> {
         let values = Vec::from_iter(file.input.partitions.iter().map(|partition| &partition.value));
         let name = xxh3_128(&serde_json::to_vec(&(file.input.path.file_name(), self.label, values))?);
         let has_stopped = Flag::read(&mut self.client, format!("stop {} {name:032x}", self.table.oid)).await?.is_set();
-        ensure!(!has_stopped, "an earlier release has loaded a part of a file with this name");
+        ensure!(!has_stopped, file.may_double("an earlier release has loaded a part of a file with this name"));
         // The longer identities depend on the table's columns and defaults of their day, so not to find one proves nothing.
         match &self.unclaimed {
             _ if !self.label.is_empty() => {}
-            None => bail!("while a restore is unfinished, it can't be told whether an earlier release has loaded it"),
+            None => bail!(file.may_double(
+                "while a restore is unfinished, it can't be told whether an earlier release has loaded it"
+            )),
             Some(others) if others.iter().any(|identity| identity.len() >= 32) => {
-                bail!("it may be one of the files that an earlier release has loaded without recording their names")
+                bail!(file.may_double(
+                    "it may be one of the files that an earlier release has loaded without recording their names"
+                ))
             }
             Some(others) if !others.is_empty() => remark!(
                 "{} is taken as new, since no file that an earlier release has loaded had its name and its first row",
