@@ -28,7 +28,10 @@ class Cluster:
         return Nodes(self._settings, random.SystemRandom().randrange(len(self._settings.locations)))
 
     def query(self, sql: str, *, as_of: int | None = None) -> pa.Table:
-        """The rows of a `SELECT`, at the time `as_of` or else the latest. The schema's metadata has that `time`."""
+        """The rows of a `SELECT`, at the time `as_of` or else the latest.
+
+        The schema's metadata has that `time`, and a `token` to `subscribe` after.
+        """
         ticket = flight.Ticket(encode({"sql": sql, "as_of": as_of}))
         try:
             nodes = self._idle.pop()
@@ -43,14 +46,22 @@ class Cluster:
         return Producer(self._nodes(), table, name)
 
     def subscribe(
-        self, sql: str, *, after: int | None = None, merge: bool = False, every_time: bool = False
+        self,
+        sql: str,
+        *,
+        after: str | int | None = None,
+        trust_time: bool = False,
+        merge: bool = False,
+        every_time: bool = False,
     ) -> Generator[Changes, None, None]:
         """A snapshot of a `SELECT` from one table or view, and then its changes, one complete time after another.
 
-        With `after`, which is the time of earlier `Changes`, there is no snapshot. With `merge`, a subscriber that is
-        behind gets the net changes of several times at once. Times without changes are left out, unless `every_time`.
+        With `after`, which is the `token` of earlier `Changes`, there is no snapshot. A bare time does not say which
+        cluster it is of, so it needs `trust_time`. With `merge`, a subscriber that is behind gets the net changes of
+        several times at once. Times without changes are left out, unless `every_time`.
         """
-        times = follow(self._nodes(), sql, after, merge, every_time or merge)
+        request: dict[str, object] = {"subscribe": sql, "merge": merge, "trust_time": trust_time}
+        times = follow(self._nodes(), request, after, every_time or merge)
         return merged(times, after is None, every_time) if merge else times
 
 

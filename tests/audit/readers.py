@@ -107,13 +107,13 @@ class Subscriber(Client):
         self.sql = workload.FILTERS.get(subject, f"SELECT * FROM {subject}")
         self.meaning = workload.RATIOS if subject == "ratios" else workload.QUESTIONS[self.sql]
         self.dawdle_s = dawdle_s
-        self.time = None
+        self.time = self.token = None
 
     def step(self):
-        after = {"after": self.time} if self.time else {}
+        after, token = ({"after": self.time}, self.token) if self.time else ({}, None)
         until = self.record.now() + self.random.uniform(2, 12)
-        with self.attempt("subscribe", **after), contextlib.closing(self.times(after, self.patience_s())) as times:
-            for time, rows, labels in times:
+        with self.attempt("subscribe", **after), contextlib.closing(self.times(token, self.patience_s())) as times:
+            for time, self.token, rows, labels in times:
                 self.note("changes", meaning=self.meaning, time=time, rows=rows, labels=labels, snapshot=not self.time)
                 self.time = time
                 if self.dawdle_s and self.random.random() < 0.02:
@@ -125,12 +125,12 @@ class Subscriber(Client):
         if self.failure in ("OUT_OF_RANGE", "72000"):
             self.time = None
 
-    def times(self, after, patience_s):
-        """Gives each complete time, its rows, and the times with which its parts were labelled."""
+    def times(self, token, patience_s):
+        """Gives each complete time, its token, its rows, and the times with which its parts were labelled."""
         with self.nodes.flight(self.node) as client:
             # Until the schema has come there is nothing to cancel, so only the call's own deadline can end the wait.
             options = self.nodes.call(12 + patience_s)
-            stream = client.do_get(ticket(subscribe=self.sql, **after), options)
+            stream = client.do_get(ticket(subscribe=self.sql, after=token), options)
             try:
                 while True:
                     rows, labels, label = [], set(), {"complete": False}
@@ -142,7 +142,7 @@ class Subscriber(Client):
                             labels.add(label["time"])
                     if not label["complete"]:
                         return
-                    yield label["time"], rows, sorted(labels)
+                    yield label["time"], label["token"], rows, sorted(labels)
             finally:
                 stream.cancel()
 
@@ -157,8 +157,8 @@ class Follower(Subscriber):
 
 
 class PostgresSubscriber(Subscriber):
-    def times(self, after, patience_s):
-        sql = f"SUBSCRIBE ({self.sql})" + (f" AFTER {after['after']}" if after else "")
+    def times(self, token, patience_s):
+        sql = f"SUBSCRIBE ({self.sql}) WITH (token)" + (f" AFTER '{token}'" if token else "")
         with contextlib.closing(self.nodes.postgres(self.node)) as connection:
             # libpq is driven directly, since psycopg's streams wait for the server when they are closed.
             connection.pgconn.send_query(sql.encode())
@@ -167,14 +167,14 @@ class PostgresSubscriber(Subscriber):
                 rows, labels, complete = [], set(), False
                 with deadline(patience_s, lambda: hang_up(connection)):
                     while not complete:
-                        time, complete, diff, *row = next_row(connection)
+                        time, complete, diff, token, *row = next_row(connection)
                         rows += [] if complete else [(*row, diff)]
                         labels.add(time)
-                yield time, rows, sorted(labels)
+                yield time, token, rows, sorted(labels)
 
 
 def next_row(connection):
-    """The next row of a streamed answer, whose columns are booleans and whole numbers."""
+    """The next row of a streamed answer, whose columns are booleans, whole numbers and a token."""
     pgconn = connection.pgconn
     while pgconn.flush() or pgconn.is_busy():
         select.select([pgconn.socket], [], [], 1)
@@ -186,7 +186,8 @@ def next_row(connection):
         raise EOFError("the subscription ended with no error")
     words = {None: None, b"t": True, b"f": False}
     values = (result.get_value(0, column) for column in range(result.nfields))
-    return [words[value] if value in words else int(value) for value in values]
+    kinds = (bytes.decode if result.fname(column) == b"_token" else int for column in range(result.nfields))
+    return [words[value] if value in words else kind(value) for value, kind in zip(values, kinds)]
 
 
 def stored_share_of_memory(node):

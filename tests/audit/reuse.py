@@ -100,7 +100,7 @@ class Remaker(Administrator):
 
     def resume_in_vain(self, sql, after):
         with self.attempt("subscribe", after=after), self.nodes.flight(self.node) as client:
-            stream = client.do_get(ticket(subscribe=sql, after=after), self.nodes.call(PATIENT_S))
+            stream = client.do_get(ticket(subscribe=sql, after=after, trust_time=True), self.nodes.call(PATIENT_S))
             stream.read_chunk()
             stream.cancel()
             self.note("accepted", expected="a refusal of the old table's subscriber")

@@ -368,7 +368,7 @@ def test_a_subscription_is_a_streamed_result(cluster, db):
     later, *change = next(row for row in rows if not row[1])
     assert later > first and change == [False, -1, 1]
     rows.close()
-    rows = db.cursor().stream("SUBSCRIBE t AFTER %s", [later])
+    rows = db.cursor().stream("SUBSCRIBE t AFTER %s WITH (trust_time)", [later])
     assert next(rows)[1:] == (True, None, None)
     rows.close()
 

@@ -179,11 +179,21 @@ def test_a_user_without_a_password_does_not_become_the_administrator(cluster):
         connect(cluster, user="depot")
 
 
+def test_a_subscriber_that_restarts_goes_on_by_its_token_and_not_by_a_bare_time(cluster):
+    cluster[0].sql("CREATE TABLE t (id INT) WITH (retain = '1 hour')")
+    last = next(connect(cluster).subscribe("TABLE t"))
+    cluster[0].sql("INSERT INTO t VALUES (1)")
+    for how in {"after": last.token}, {"after": last.token, "merge": True}, {"after": last.time, "trust_time": True}:
+        assert next(connect(cluster).subscribe("TABLE t", **how)).rows.to_pylist() == [{"id": 1, "_diff": 1}]
+    with pytest.raises(deltrie.Error, match="trust_time"):
+        next(connect(cluster).subscribe("TABLE t", after=last.time))
+
+
 def test_a_subscriber_whose_time_is_gone_gets_expired(cluster):
     cluster[0].sql("CREATE TABLE t (id INT)")
     for merge in False, True:
         with pytest.raises(deltrie.Expired):
-            next(connect(cluster).subscribe("SELECT id FROM t", after=1, merge=merge))
+            next(connect(cluster).subscribe("SELECT id FROM t", after=1, trust_time=True, merge=merge))
 
 
 def test_a_subscriber_that_merges_gets_the_net_changes_of_all_that_has_arrived(cluster, db):

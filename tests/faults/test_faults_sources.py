@@ -64,7 +64,7 @@ class Bank(contextlib.ExitStack):
     def watch_books(self, seen):
         """Resumes after the last complete time, so it misses none."""
         with self.any_node() as connection:
-            after = f" AFTER {seen[-1][0]}" if seen else ""
+            after = f" AFTER {seen[-1][0]} WITH (trust_time)" if seen else ""
             rows = []
             for at, complete, diff, *row in connection.cursor().stream(f"SUBSCRIBE books{after}"):
                 rows += [tuple(row)] if diff and diff > 0 else []

@@ -76,12 +76,18 @@ class Producer:
 
 
 class Subscriber:
-    """Follows a query, checks what is promised of each time, and keeps the sum of the changes in `contents`."""
+    """Follows a query, checks what is promised of each time, and keeps the sum of the changes in `contents`.
+
+    `after` is a token, or a time that it vouches for.
+    """
 
     def __init__(self, node, query, options=None, **ticket):
+        self.token, after = None, ticket.get("after", 0)
+        if isinstance(ticket.get("after"), int):
+            ticket.setdefault("trust_time", True)
         self.client = node.flight()
         self.reader = self.client.do_get(flight.Ticket(json.dumps({"subscribe": query, **ticket})), options)
-        self.time, self.contents = ticket.get("after", 0), collections.Counter()
+        self.time, self.contents = int(str(after).rpartition("-")[2]), collections.Counter()
 
     def next(self):
         """The changes of the next complete time, from row to count."""
@@ -96,7 +102,7 @@ class Subscriber:
                 assert diff != 0 and tuple(row) not in changes, f"{row} at {time}"
                 changes[tuple(row)] = diff
         assert time > self.time
-        self.time = time
+        self.time, self.token = time, metadata.get("token")
         for row, diff in changes.items():
             self.contents[row] += diff
             if not self.contents[row]:

@@ -78,7 +78,7 @@ def test_a_subscriber_gets_a_huge_rows_history_within_memory(node):
     is_last = False
     with node.connect() as connection:
         cursor = connection.cursor(row_factory=dict_row)
-        for change in cursor.stream(f"SUBSCRIBE v AFTER {start}"):
+        for change in cursor.stream(f"SUBSCRIBE v AFTER {start} WITH (trust_time)"):
             if change["id"] == 1:
                 assert len(change["about"]) == TEXT_BYTES
                 count += change["_diff"]

@@ -35,7 +35,7 @@ STATEMENTS = [
     "SELECT CASE WHEN a > 1 THEN round(b, 1) ELSE -b END FROM noise n WHERE EXISTS (SELECT 1 FROM quiet WHERE a = n.a)",
     "INSERT INTO noise VALUES (1, 2.5, 'depot', '2027-01-04 10:00:00+01'), (NULL, -1, '', now())",
     "BEGIN; UPDATE noise SET b = b + 1 WHERE a = 1; DELETE FROM noise WHERE a <> 2; COMMIT",
-    "SUBSCRIBE (SELECT a + 1, upper(c) FROM noise WHERE b < 7) AFTER 17",
+    "SUBSCRIBE (SELECT a + 1, upper(c) FROM noise WHERE b < 7) AFTER 17 WITH (trust_time)",
     "EXPLAIN SELECT * FROM totals UNION ALL SELECT a, 1 FROM quiet",
     "SELECT node, max(cpu_share), relname::regclass FROM system.workers, pg_class WHERE relname ~ '^n' GROUP BY 1, 3",
 ]

@@ -45,7 +45,7 @@ def test_a_view_that_is_replaced_after_a_revoke_does_not_open_its_history(db, an
     run(owner, "CREATE MATERIALIZED VIEW own.v WITH (retain = '1 hour') AS SELECT secret FROM t")
     [(time,)] = run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2'); SELECT current_tick()")
     run(owner, "CREATE OR REPLACE MATERIALIZED VIEW own.v WITH (retain = '1 hour') AS SELECT secret FROM own.t")
-    error = ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time}")
+    error = ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time} WITH (trust_time)")
     assert isinstance(error, errors.InsufficientPrivilege)
 
 
@@ -56,7 +56,7 @@ def test_a_version_between_two_harmless_ones_quotes_no_hidden_value(db, ann):
     run(owner, f"{view} t")
     run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2')")
     run(owner, f"{view} own.t")
-    ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time}")
+    ending(stream, f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE own.v AFTER {time} WITH (trust_time)")
 
 
 def test_a_subscription_to_a_plain_view_quotes_no_hidden_value(db, ann):

@@ -62,10 +62,10 @@ def test_in_sql_times_are_merged_only_on_request(db):
                 elif at >= end:
                     return
 
-    for options in ["", "WITH (merge = false)"]:
+    for options in ["WITH (trust_time)", "WITH (merge = false, trust_time = on)"]:
         assert list(changes(f"SUBSCRIBE alerts AFTER {began} {options}")) == [(1, 1), (-1, 1), (1, 2)]
-    assert list(changes(f"SUBSCRIBE alerts AFTER {began} WITH (merge = true)")) == [(1, 2)]
-    assert list(changes(f"SUBSCRIBE (SELECT id FROM alerts) WITH (MERGE) AFTER {began}")) == [(1, 2)]
+    assert list(changes(f"SUBSCRIBE alerts AFTER {began} WITH (merge = true, trust_time = true)")) == [(1, 2)]
+    assert list(changes(f"SUBSCRIBE (SELECT id FROM alerts) WITH (TRUST_TIME, MERGE) AFTER {began}")) == [(1, 2)]
     for options in ["merge = 7", "marge = true", "merge = true, merge = false", ""]:
         with pytest.raises(psycopg.errors.InvalidParameterValue, match="merge"):
             db.execute(f"SUBSCRIBE alerts WITH ({options})")

@@ -33,7 +33,7 @@ def test_large_answers_outlast_a_node_that_stops_in_the_middle_of_its_part(start
         ({"subscribe": f"SELECT id, depot, {FILLER} AS filler FROM v WHERE depot = 0"}, EVEN),
         ({"subscribe": "SELECT * FROM t WHERE depot = 0"}, EVEN),
         ({"subscribe": f"SELECT * FROM t WHERE depot IN {tuple(range(200))}"}, [*EVEN, *range(1, 200, 2)]),
-        ({"subscribe": "SELECT * FROM t", "after": empty, "merge": True}, EVERY),
+        ({"subscribe": "SELECT * FROM t", "after": empty, "trust_time": True, "merge": True}, EVERY),
     ]
     with ThreadPoolExecutor(len(expected)) as pool:
         answers = list(pool.map(lambda each: HalfRead(node, **each[0]), expected))

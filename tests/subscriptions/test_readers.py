@@ -171,7 +171,7 @@ def test_readers_that_keep_asking_for_a_time_that_is_gone_hold_no_history(cluste
         with pytest.raises(pa.ArrowInvalid, match="no longer readable") as refusal:
             client.do_get(
                 flight.Ticket(
-                    json.dumps({"subscribe": "SELECT * FROM t", "after": gone})
+                    json.dumps({"subscribe": "SELECT * FROM t", "after": gone, "trust_time": True})
                 )
             ).read_chunk()
         return int(re.search(r"the oldest that is, is (\d+)", str(refusal.value))[1])

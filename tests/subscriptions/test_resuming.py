@@ -53,7 +53,7 @@ def test_a_subscriber_is_given_no_time_at_which_its_names_mean_something_else(cl
     assert (1000,) in heard(cluster[1], db, query)
 
 
-@pytest.mark.parametrize("read", ["SELECT * FROM {} AS OF", "SUBSCRIBE {} AFTER"])
+@pytest.mark.parametrize("read", ["SELECT * FROM {} AS OF", "SUBSCRIBE {} WITH (trust_time) AFTER"])
 @pytest.mark.parametrize("end", ["DROP TABLE t", "ALTER TABLE t RENAME TO u; DROP TABLE u", "DROP SCHEMA own CASCADE"])
 def test_a_past_time_never_leads_to_a_table_that_a_dropped_one_hid_then(db, read, end):
     run(db, "CREATE SCHEMA own; SET search_path = own, public")
@@ -78,7 +78,7 @@ def test_a_name_whose_former_holder_is_gone_is_refused_at_earlier_times(cluster,
     run(db, TABLES)
     before = now(db)
     run(db, SWAPS["tables"] + "; DROP TABLE old")
-    for statement in (f"SUBSCRIBE t AFTER {before}", f"SELECT price FROM t AS OF {before}"):
+    for statement in (f"SUBSCRIBE t AFTER {before} WITH (trust_time)", f"SELECT price FROM t AS OF {before}"):
         with pytest.raises(errors.SnapshotTooOld):
             next(db.cursor().stream(statement))
 

@@ -13,7 +13,7 @@ def test_the_time_may_be_a_parameter(db, change):
     (time,) = db.execute("SELECT current_tick()").fetchone()
     db.execute("INSERT INTO t VALUES (7)")
     db.execute(f"ALTER TABLE t {change}")
-    assert any(7 in row for row in db.cursor().stream("SUBSCRIBE t AFTER %s", [time]))
+    assert any(7 in row for row in db.cursor().stream("SUBSCRIBE t AFTER %s WITH (trust_time)", [time]))
 
 
 @pytest.mark.parametrize(("name", "query"), [("t", "t"), ("v", "v"), ("t", "(SELECT to_jsonb(t) FROM t)")])
@@ -26,7 +26,7 @@ def test_a_user_cannot_read_a_column_that_was_gone_before_its_grant(start_cluste
         node.sql("INSERT INTO t VALUES (1, 'secret')")
         node.sql(HIDING[name])
         node.sql(f"GRANT SELECT ON {name} TO ann")
-        statement = f"COPY (SUBSCRIBE {query} AFTER {time}) TO STDOUT"
+        statement = f"COPY (SUBSCRIBE {query} AFTER {time} WITH (trust_time)) TO STDOUT"
         with pytest.raises(psycopg.Error, match="has been dropped"), ann.cursor().copy(statement) as copy:
             for row in copy.rows():
                 assert "secret" not in str(row)

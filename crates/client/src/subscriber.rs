@@ -1,7 +1,8 @@
 //! A subscription that outlives any node.
 //!
 //! Only complete times count. When a stream fails, whatever came after the last one is dropped,
-//! and the subscription resumes from that time on another node. Its origin tells that node what the query meant.
+//! and the subscription resumes by that time's token on another node. That tells the node which cluster it is
+//! of, and what the query meant.
 
 use std::convert::Infallible;
 
@@ -30,7 +31,8 @@ pub trait Changes {
 #[derive(Deserialize)]
 struct Label {
     time: u64,
-    complete: bool,
+    /// Only a time's last batch has one.
+    token: Option<String>,
 }
 
 struct Subscription<C> {
@@ -40,8 +42,8 @@ struct Subscription<C> {
     /// The last complete time.
     held: u64,
     needs_snapshot: bool,
-    /// The query of the last snapshot, and its origin.
-    resumed: serde_json::Value,
+    /// The query of the last snapshot, and the last token.
+    ticket: serde_json::Value,
     /// Those of the first batch, in SQL. In a later snapshot, a `*` would take in any that have been added since.
     columns: Option<String>,
     progress: Instant,
@@ -55,7 +57,7 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
         changes,
         held: 0,
         needs_snapshot: true,
-        resumed: json!({}),
+        ticket: json!({}),
         columns: None,
         progress: Instant::now(),
     };
@@ -72,38 +74,30 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
 
 impl<C: Changes> Subscription<C> {
     async fn stream(&mut self) -> Result<Infallible, Failure> {
-        let query = self.query.trim_end().trim_end_matches(';');
-        let same_columns =
-            self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
         if self.needs_snapshot {
-            self.resumed = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
+            let query = self.query.trim_end().trim_end_matches(';');
+            let same_columns =
+                self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
+            self.ticket = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
         }
-        let mut ticket = self.resumed.clone();
-        if !self.needs_snapshot {
-            ticket["after"] = self.held.into();
-            if let Some(query) = same_columns.filter(|_| ticket["origin"].is_null()) {
-                ticket["subscribe"] = query.into();
-            }
-        }
+        let ticket = self.ticket.clone();
         let mut messages = unless(self.client.until_evicted(Instant::now()), self.client.get(ticket)).await?;
         loop {
             let next = async { Ok(timeout(SILENCE, messages.try_next()).await??) };
             let Some(message) = unless(self.client.until_evicted(Instant::now()), next).await? else { break };
             let DecodedPayload::RecordBatch(rows) = &message.payload else { continue };
-            let Label { time, complete } =
+            let Label { time, token } =
                 serde_json::from_slice(&message.app_metadata()).context("cannot read a batch's time")?;
             if time < self.held || (time == self.held && !self.needs_snapshot) {
                 return Err(anyhow!("time {time} came after time {} was complete", self.held).into());
-            }
-            if let Some(origin) = rows.schema_ref().metadata().get("origin").filter(|_| self.needs_snapshot) {
-                self.resumed["origin"] = origin.as_str().into();
             }
             if self.columns.is_none() && self.query.contains('*') {
                 self.columns = column_list(rows);
             }
             self.changes.add(rows)?;
-            if complete {
+            if let Some(token) = token {
                 self.changes.complete(time)?;
+                self.ticket["after"] = token.into();
                 (self.held, self.needs_snapshot, self.progress) = (time, false, Instant::now());
             }
         }

@@ -1,11 +1,12 @@
 //! A client's subscription, on any port: what its query means, and whether its user may go on reading that.
 //!
-//! A client resumes with a query's text and a time, so those two must say which rows it has:
+//! A client resumes with a query's text and a token, so those two must say which rows it has:
 //!
-//! - The text is bound with the names of that time.
+//! - A token is good only in the cluster that gave it. A bare time names none, so its client must vouch for it.
+//! - The text is bound with the names that it first had, or for a bare time with those of that time.
 //! - A subscription ends just before a time at which its text would mean other rows, as after a swap by renames.
 //! - It goes on where `*` would only take in more columns. The catalog notes that, and from then on such a text can be
-//!   resumed only with its [`Origin`], which says when it was first bound.
+//!   resumed only with a token, which says when it was first bound.
 //!
 //! Rights are judged for each version of a view that is read, since each may be made from other tables.
 
@@ -19,8 +20,8 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::{Change, Contact, Start};
 use parking_lot::Mutex;
-use repr::{RelationId, Time, Version};
-use sql::{Catalog, Error, Naming, Need, Relation, Result, Scan, Session, SqlState, SqlType, Statement};
+use repr::{RelationId, Time};
+use sql::{Catalog, Error, Naming, Need, ReadOrigin, Relation, Result, Scan, Session, SqlState, SqlType, Statement};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -36,23 +37,15 @@ pub struct Request {
     /// Whether columns have the types that Arrow's clients get.
     pub is_for_arrow: bool,
     pub start: Start,
-    /// That of the subscription which this one resumes.
-    pub origin: Option<Origin>,
+    /// That of the token which it resumes by.
+    pub origin: Option<ReadOrigin>,
     pub contact: Contact,
-}
-
-/// Where a subscription began: in which cluster, and with the names of which time.
-#[derive(Clone, Copy)]
-pub struct Origin {
-    cluster: u128,
-    names_at: Time,
 }
 
 pub struct Subscription {
     /// The query's columns, and then `_diff`.
     pub schema: SchemaRef,
-    /// A cluster of the first version keeps no former names, and gives none.
-    pub origin: Option<Origin>,
+    pub origin: ReadOrigin,
     pub changes: BoxStream<'static, Result<Change>>,
     pub rights: Arc<Rights>,
 }
@@ -90,16 +83,23 @@ struct Following {
     namings: (BTreeSet<Time>, Weak<Catalog>),
 }
 
+impl Frontend {
+    /// That of rows which are read here with the names of `names_at`.
+    pub fn origin(&self, names_at: Time) -> ReadOrigin {
+        ReadOrigin { cluster: self.node.network().cluster().map_or(0, |id| id.0), names_at }
+    }
+}
+
 impl Request {
     pub fn subscribe(self) -> BoxFuture<'static, Result<Subscription>> {
         let request = Arc::new(self);
         let rights = Arc::new(Rights { request: request.clone(), versions: Mutex::default() });
         async move {
+            request.refuse_bare_time()?;
             let mut attempts = 1;
             let (mut following, mut changes) = request.begin(&rights, &mut attempts).await?;
-            let (node, schema) = (&request.frontend.node, following.meaning.scan.schema());
-            let origin = Origin { cluster: request.cluster(), names_at: following.names_at };
-            let origin = Some(origin).filter(|_| node.known_catalog().version() >= Version::SECOND);
+            let schema = following.meaning.scan.schema();
+            let origin = request.frontend.origin(following.names_at);
             let changes = async_stream::try_stream! {
                 loop {
                     match following.pass(changes.try_next().await).await {
@@ -123,8 +123,23 @@ impl Request {
         .boxed()
     }
 
-    fn cluster(&self) -> u128 {
-        self.frontend.node.network().cluster().map_or(0, |id| id.0)
+    /// Two clusters may both have ticked in one millisecond, and nothing here could tell which of them a bare time is of.
+    fn refuse_bare_time(&self) -> Result<()> {
+        let Start::After(Time(time)) = self.start else { return Ok(()) };
+        if self.origin.is_some() || self.query.options.trust_time {
+            return Ok(());
+        }
+        let hint = if self.is_for_arrow {
+            r#"Give the "token" of the last complete time as "after". Or, if this cluster gave you the time, add "trust_time": true."#
+                .to_owned()
+        } else {
+            format!(
+                "Subscribe WITH (token = true), and resume AFTER the last _token, in single quotes. \
+                 Or, if this cluster gave you the time, write AFTER {time} WITH (trust_time = true)."
+            )
+        };
+        let message = format!("time {time} does not say which cluster it is of");
+        Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_hint(hint))
     }
 
     /// Whether `error` may only say that a relation was replaced while a new subscription to it began.
@@ -144,7 +159,7 @@ impl Request {
             let (meaning, names_at) = self.resolve().await?;
             let Meaning { scan, named } = meaning.clone();
             let contact = Some(self.contact.clone());
-            let request = node::Subscribe { scan, named, start: self.start, merge: self.query.merge, contact };
+            let request = node::Subscribe { scan, named, start: self.start, merge: self.query.options.merge, contact };
             rights.versions.lock().clear();
             let listener = rights.clone();
             let on_version = Box::new(move |catalog: &_, named: &[_], since| listener.add(catalog, named, since));
@@ -185,7 +200,7 @@ impl Request {
     }
 
     fn resumed(&self, catalog: &Arc<Catalog>, after: Time) -> Result<(Meaning, Time)> {
-        if self.origin.is_some_and(|origin| origin.cluster != self.cluster()) {
+        if self.origin.is_some_and(|origin| origin != self.frontend.origin(origin.names_at)) {
             return Err(start_over("this subscription began in another cluster".to_owned()));
         }
         let names_at = self.origin.map_or(after, |origin| origin.names_at);
@@ -269,13 +284,6 @@ impl Following {
             let own_naming = Naming::at(self.names_at);
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
-                    // The first version has no record of which columns are new.
-                    Ok(other)
-                        if catalog.version_at(time) < Version::SECOND
-                            && other.scan.schema().fields().len() > own.schema().fields().len() =>
-                    {
-                        Ok(Some(other.scan.relation().lineage == own.relation().lineage))
-                    }
                     // A new label changes a query's expressions, and not its meaning.
                     Ok(other) if own.has_other_labels(&other.scan) => {
                         Ok(Some(request.bind(&catalog.named_as(own_naming)).is_ok_and(|Meaning { scan, .. }| {
@@ -332,18 +340,5 @@ impl Rights {
         let mut versions = self.versions.lock();
         let oldest = versions.iter().rposition(|version| version.since < time).unwrap_or(0);
         versions.drain(..oldest);
-    }
-}
-
-impl std::fmt::Display for Origin {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "{:x}-{}", self.cluster, self.names_at.0)
-    }
-}
-
-impl Origin {
-    pub fn parse(text: &str) -> Option<Self> {
-        let (cluster, time) = text.split_once('-')?;
-        Some(Self { cluster: u128::from_str_radix(cluster, 16).ok()?, names_at: Time(time.parse().ok()?) })
     }
 }

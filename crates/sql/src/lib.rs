@@ -57,6 +57,7 @@ pub use repr::{
 };
 pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
+pub use statement::{After, ReadOrigin, ResumePoint, SubscribeOptions};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

@@ -50,8 +50,8 @@ use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::types::DeclaredParameter;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement,
-    Unenforced, Verb, Write, Zone, ast, types,
+    Catalog, Error, Kind, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement, Unenforced,
+    Verb, Write, Zone, ast, types,
 };
 use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
@@ -241,11 +241,9 @@ impl Session {
             }
         }
         let mut parameter_types = binder.parameter_types;
-        if let Statement::Query(crate::Query { as_of: Some(Moment::Parameter(index)), .. })
-        | Statement::Subscribe(crate::Subscribe { after: Some(Moment::Parameter(index)), .. }) = statement
-        {
+        if let Some((index, data_type)) = statement.time_parameter() {
             parameter_types.resize(parameter_types.len().max(index + 1), None);
-            parameter_types[*index].get_or_insert(SqlType::Int64);
+            parameter_types[index].get_or_insert(data_type);
         }
         let reads = bound.tree.operators().into_iter().filter_map(|operator| match operator {
             Tree::Get {

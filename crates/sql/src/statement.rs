@@ -32,7 +32,7 @@ pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_nam
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use subscribe::Subscribe;
+pub use subscribe::{After, ReadOrigin, ResumePoint, Subscribe, SubscribeOptions};
 pub use user::{Objects, Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};
@@ -138,7 +138,29 @@ pub struct CopyOptions {
     pub legacy_options: Vec<ast::CopyLegacyOption>,
 }
 
-/// The time after `AS OF` or `AFTER`.
+impl Statement {
+    /// The parameter that follows `AS OF` or `AFTER`, and its type unless the client declares one.
+    pub fn time_parameter(&self) -> Option<(usize, crate::SqlType)> {
+        match self {
+            Self::Query(Query { as_of: Some(Moment::Parameter(index)), .. }) => Some((*index, crate::SqlType::Int64)),
+            Self::Subscribe(Subscribe { after: Some(After::Parameter(index)), options, .. }) => {
+                Some((*index, if options.trust_time { crate::SqlType::Int64 } else { crate::SqlType::Text }))
+            }
+            _ => None,
+        }
+    }
+
+    /// What follows its `AS OF` or `AFTER`, if that is known given `parameters`.
+    pub fn past_point(&self, parameters: &[ScalarValue]) -> Option<ResumePoint> {
+        match self {
+            Self::Query(query) => Some(ResumePoint { origin: None, time: query.as_of?.time(parameters).ok()? }),
+            Self::Subscribe(subscribe) => subscribe.after?.point(parameters).ok(),
+            _ => None,
+        }
+    }
+}
+
+/// The time after `AS OF`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     At(Time),

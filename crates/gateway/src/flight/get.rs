@@ -12,11 +12,14 @@ use futures::{Stream, StreamExt, TryFutureExt};
 use node::{Contact, ReadPoint, Start, Time};
 use parking_lot::Mutex;
 use serde::Deserialize;
+use serde_json::Value;
 use session::access::Caller;
 use session::replaced::{self, READ_ATTEMPTS};
-use session::subscription::{self, Origin, Subscription};
+use session::subscription::{self, Subscription};
 use session::{Frontend, timed_out};
-use sql::{Catalog, Prepared, Result, RowStream, Source, SqlState, Statement};
+use sql::{
+    Catalog, Prepared, ReadOrigin, Result, ResumePoint, RowStream, Source, SqlState, Statement, SubscribeOptions,
+};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
@@ -30,8 +33,11 @@ struct Ticket {
     sql: Option<String>,
     as_of: Option<u64>,
     subscribe: Option<String>,
-    after: Option<u64>,
+    /// A token, or a time.
+    after: Option<Value>,
+    /// What a token has before its time.
     origin: Option<String>,
+    trust_time: Option<bool>,
     snapshot: Option<bool>,
     merge: Option<bool>,
 }
@@ -43,21 +49,34 @@ pub fn answer(
     ticket: &[u8],
 ) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
-        Ticket { sql: Some(text), as_of, subscribe: None, after: None, origin: None, merge: None, .. } => {
-            Ok(query(frontend, caller, text, Vec::new(), as_of.map(Time)).boxed())
-        }
-        Ticket { subscribe: Some(text), after, origin, snapshot, merge, sql: None, as_of: None } => {
+        Ticket {
+            sql: Some(text),
+            as_of,
+            subscribe: None,
+            after: None,
+            origin: None,
+            trust_time: None,
+            merge: None,
+            ..
+        } => Ok(query(frontend, caller, text, Vec::new(), as_of.map(Time)).boxed()),
+        Ticket { subscribe: Some(text), after, origin, trust_time, snapshot, merge, sql: None, as_of: None } => {
+            let point = after.map(|after| resume_point(&after, origin.as_deref())).transpose()?;
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
-            let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            let unknown = || invalid(r#""origin" must be as a subscription's schema gave it"#);
-            let origin = origin.map(|text| Origin::parse(&text).ok_or_else(unknown)).transpose()?;
-            let changes = subscription(frontend, caller, contact, text, start, origin, merge.unwrap_or(false));
+            let (start, origin) = point.map_or((fresh, None), |point| (Start::After(point.time), point.origin));
+            let options =
+                SubscribeOptions { merge: merge == Some(true), token: true, trust_time: trust_time == Some(true) };
+            let changes = subscription(frontend, caller, contact, text, start, origin, options);
             Ok(node::streamed_request(changes).boxed())
         }
         _ => Err(invalid(
-            r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "origin", "snapshot" or "merge""#,
+            r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "origin", "trust_time", "snapshot" or "merge""#,
         )),
     }
+}
+
+fn resume_point(after: &Value, origin: Option<&str>) -> Result<ResumePoint> {
+    let after = after.as_str().map_or_else(|| after.to_string(), str::to_owned);
+    ResumePoint::parse(&origin.map_or_else(|| after.clone(), |origin| format!("{origin}-{after}")))
 }
 
 pub fn query(
@@ -101,7 +120,8 @@ async fn send_rows(
         Some(answer) => answer,
         None => Box::pin(query.read(as_of)).await?,
     };
-    let metadata = [("time".to_owned(), time.0.to_string())].into();
+    let token = frontend.origin(time).token(time);
+    let metadata = [("time".to_owned(), time.0.to_string()), ("token".to_owned(), token)].into();
 
     let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();
@@ -181,8 +201,8 @@ fn subscription(
     contact: Contact,
     text: String,
     start: Start,
-    origin: Option<Origin>,
-    merge: bool,
+    origin: Option<ReadOrigin>,
+    options: SubscribeOptions,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
         let _memory = frontend.memory_for(&text)?;
@@ -194,7 +214,7 @@ fn subscription(
             session: frontend.session.clone(),
             frontend,
             caller,
-            query: sql::Subscribe { query, after: None, merge },
+            query: sql::Subscribe { query, after: None, options },
             parameter_types: Vec::new(),
             parameters: Vec::new(),
             is_for_arrow: true,
@@ -203,11 +223,15 @@ fn subscription(
             contact,
         };
         let Subscription { schema, origin, mut changes, .. } = request.subscribe().await?;
-        let metadata = origin.map(|origin| ("origin".to_owned(), origin.to_string())).into_iter().collect();
+        let metadata = [("origin".to_owned(), origin.to_string())].into();
         let (mut encoder, schema) = Encoder::new(&schema.as_ref().clone().with_metadata(metadata));
         yield schema;
         while let Some(change) = changes.next().await.transpose()? {
-            let metadata = |last| format!(r#"{{"time": {}, "complete": {}}}"#, change.time.0, change.complete && last);
+            let time = change.time;
+            let metadata = |last| match change.complete && last {
+                true => format!(r#"{{"time": {}, "complete": true, "token": "{}"}}"#, time.0, origin.token(time)),
+                false => format!(r#"{{"time": {}, "complete": false}}"#, time.0),
+            };
             for message in encoder.encode(&change.rows, metadata)? {
                 yield message;
             }

@@ -92,20 +92,19 @@ impl Connection {
             let plan = context.plan(query, &parsed.declared).await?;
             return Ok((plan.parameter_types(), Some(plan.schema())));
         }
-        let plan = match subject {
-            Statement::Query(sql::Query { as_of: Some(sql::Moment::At(time)), .. })
-            | Statement::Subscribe(sql::Subscribe { after: Some(sql::Moment::At(time)), .. }) => {
+        let plan = match subject.past_point(&[]) {
+            Some(point) => {
                 let catalog = self.interrupt.guard(&mut self.wire, Box::pin(self.transaction.catalog())).await?;
-                catalog.prepare_as_of(*time, |catalog| parsed.plan(&self.session, catalog, subject))?
+                catalog.prepare_at(point, |catalog| parsed.plan(&self.session, catalog, subject))?
             }
-            _ => match self.plan(parsed, subject).await? {
+            None => match self.plan(parsed, subject).await? {
                 plan if replaced::relations_of(&plan).next().is_none() => plan,
                 _ => self.plan_confirmed(parsed, subject).await?,
             },
         };
         let schema = match subject {
             Statement::Write(_) => Some(plan.schema()).filter(|returned| !returned.fields().is_empty()),
-            Statement::Subscribe(_) => Some(subscription_schema(&plan.schema())),
+            Statement::Subscribe(it) => Some(subscription_schema(&plan.schema(), it.options.token)),
             _ => Some(plan.schema()),
         };
         Ok((plan.parameter_types().to_vec(), schema))
@@ -348,6 +347,7 @@ impl Connection {
                 self.plan_confirmed(parsed, &Statement::Subscribe(query.clone())).await?.named().iter(),
             )?;
         }
+        let point = query.after.map(|after| after.point(values)).transpose()?;
         let request = session::subscription::Request {
             frontend: self.frontend.clone(),
             caller: self.caller.clone(),
@@ -356,15 +356,16 @@ impl Connection {
             parameter_types: parsed.declared.clone(),
             parameters: values.to_vec(),
             is_for_arrow: false,
-            start: query.after.map(|moment| moment.time(values)).transpose()?.map_or(Start::Snapshot, Start::After),
-            origin: None,
+            start: point.map_or(Start::Snapshot, |point| Start::After(point.time)),
+            origin: point.and_then(|point| point.origin),
             // In this protocol a client says nothing while it receives, so there is never any contact.
             contact: node::Contact::default(),
         };
         let subscription = self.interrupt.guard(&mut self.wire, request.subscribe()).await?;
-        let session::subscription::Subscription { schema, changes, rights, .. } = subscription;
+        let session::subscription::Subscription { schema, origin, changes, rights } = subscription;
         let columns = Schema::new(&schema.fields()[..schema.fields().len() - 1]);
-        Ok(Rows::subscription(&columns, changes).while_allowed(move || rights.check()))
+        Ok(Rows::subscription(&columns, query.options.token.then_some(origin), changes)
+            .while_allowed(move || rights.check()))
     }
 
     pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::Change;
 use session::transaction::kept_bytes;
 use sql::budget::Kept;
-use sql::{Error, Result, RowStream, SqlState, Verb, Zone};
+use sql::{Error, ReadOrigin, Result, RowStream, SqlState, Verb, Zone};
 
 use super::copy::Dialect;
 use super::interrupt::Interrupt;
@@ -98,11 +98,16 @@ impl Rows {
     }
 
     /// Each change is a row. After a time's changes comes one row whose `_complete` is true and whose rest is NULL.
-    pub fn subscription(columns: &Schema, changes: BoxStream<'static, Result<Change>>) -> Self {
-        let schema = subscription_schema(columns);
+    /// With an `origin`, that row has the time's `_token` too.
+    pub fn subscription(
+        columns: &Schema,
+        origin: Option<ReadOrigin>,
+        changes: BoxStream<'static, Result<Change>>,
+    ) -> Self {
+        let schema = subscription_schema(columns, origin.is_some());
         let batches = changes.map_ok({
             let schema = schema.clone();
-            move |change| stream::iter(change_batches(&schema, &change))
+            move |change| stream::iter(change_batches(&schema, origin, &change))
         });
         Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().boxed()) }
     }
@@ -259,14 +264,15 @@ pub fn put_row(wire: &mut Wire, columns: &[Column], row: usize, formats: &Format
     });
 }
 
-pub fn subscription_schema(columns: &Schema) -> SchemaRef {
+pub fn subscription_schema(columns: &Schema, has_token: bool) -> SchemaRef {
     let own = [("_time", DataType::Int64), (COMPLETE, DataType::Boolean), (sql::DIFF, DataType::Int64)];
+    let own = own.into_iter().chain(has_token.then_some(("_token", DataType::Utf8)));
     let own = own.map(|(name, data_type)| Field::new(name, data_type, true));
     let columns = columns.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
-    Arc::new(Schema::new(own.into_iter().chain(columns).collect::<Vec<_>>()))
+    Arc::new(Schema::new(own.chain(columns).collect::<Vec<_>>()))
 }
 
-fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch>> {
+fn change_batches(schema: &SchemaRef, origin: Option<ReadOrigin>, change: &Change) -> Vec<Result<RecordBatch>> {
     let batch = |rows: usize, complete: bool, rest: Vec<ArrayRef>| {
         let time: ArrayRef = Arc::new(Int64Array::from_value(change.time.0 as i64, rows));
         let complete: ArrayRef = Arc::new(BooleanArray::from(vec![complete; rows]));
@@ -274,9 +280,16 @@ fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch
     };
     let mut diff_first = change.rows.columns().to_vec();
     diff_first.rotate_right(1);
+    if origin.is_some() {
+        diff_first.insert(1, new_null_array(&DataType::Utf8, change.rows.num_rows()));
+    }
     let mut batches = vec![batch(change.rows.num_rows(), false, diff_first)];
     if change.complete {
-        batches.push(batch(1, true, schema.fields()[2..].iter().map(|f| new_null_array(f.data_type(), 1)).collect()));
+        let mut rest = Vec::from_iter(schema.fields()[2..].iter().map(|field| new_null_array(field.data_type(), 1)));
+        if let Some(origin) = origin {
+            rest[1] = Arc::new(StringArray::from(vec![origin.token(change.time)]));
+        }
+        batches.push(batch(1, true, rest));
     }
     batches
 }

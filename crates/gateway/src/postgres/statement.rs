@@ -158,15 +158,11 @@ impl Parsed {
         catalog: impl Fn() -> Arc<Catalog>,
         values: &[ScalarValue],
     ) -> Option<Self> {
-        let statement = self.statement.as_ref()?;
-        let (Statement::Query(sql::Query { as_of: Some(moment @ sql::Moment::Parameter(_)), .. })
-        | Statement::Subscribe(sql::Subscribe { after: Some(moment @ sql::Moment::Parameter(_)), .. })) = statement
-        else {
-            return None;
-        };
-        let plan = catalog().prepare_as_of(moment.time(values).ok()?, |it| self.plan(session, it, statement)).ok()?;
+        let statement = self.statement.as_ref().filter(|statement| statement.time_parameter().is_some())?;
+        let point = statement.past_point(values)?;
+        let plan = catalog().prepare_at(point, |it| self.plan(session, it, statement)).ok()?;
         let schema = match statement {
-            Statement::Subscribe(_) => super::rows::subscription_schema(&plan.schema()),
+            Statement::Subscribe(it) => super::rows::subscription_schema(&plan.schema(), it.options.token),
             _ => plan.schema(),
         };
         (self.schema.as_ref() != Some(&schema)).then(|| Self {

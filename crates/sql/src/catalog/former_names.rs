@@ -362,6 +362,16 @@ impl Catalog {
         time: Time,
         prepare: impl Fn(&Arc<Self>) -> Result<Arc<Prepared>>,
     ) -> Result<Arc<Prepared>> {
+        self.prepare_at(crate::ResumePoint { origin: None, time }, prepare)
+    }
+
+    /// The same with the names of a subscriber's origin, if it has one.
+    pub fn prepare_at(
+        self: &Arc<Self>,
+        point: crate::ResumePoint,
+        prepare: impl Fn(&Arc<Self>) -> Result<Arc<Prepared>>,
+    ) -> Result<Arc<Prepared>> {
+        let time = point.names_at();
         let plan = prepare(&self.named_as(Naming { versions_at: Time::MAX, ..Naming::at(time) })).or_else(|_| {
             let plan = prepare(self)?;
             let is_renamed =
@@ -380,6 +390,7 @@ impl Catalog {
                 Ok(plan)
             }
         })?;
+        let time = point.time;
         if !plan.alike_in.contains(self.version_at(time)) {
             let message = format!("an upgrade has changed the results of this query since time {time}");
             return Err(Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Read a later time."));

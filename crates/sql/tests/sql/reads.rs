@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use repr::Time;
-use sql::{Moment, SqlType, Statement};
+use sql::{After, Moment, ResumePoint, SqlType, Statement};
 
 use crate::engine::Engine;
 
@@ -53,8 +53,9 @@ fn as_of_and_subscribe_are_parsed_wherever_they_may_stand() {
         panic!()
     };
     let Statement::Subscribe(copied) = &*copy.rows else { panic!() };
-    let expected = [Moment::At(Time(5)), Moment::Parameter(1), Moment::At(Time(7))];
-    assert_eq!([query.as_of, plain.after, copied.after], expected.map(Some));
+    assert_eq!(query.as_of, Some(Moment::At(Time(5))));
+    let expected = [After::Parameter(1), After::At(ResumePoint { origin: None, time: Time(7) })];
+    assert_eq!([plain.after, copied.after], expected.map(Some));
 }
 
 #[test]
