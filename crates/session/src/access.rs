@@ -2,7 +2,9 @@
 //!
 //! Rights are looked up for each request and not kept with a connection, so taking them away, or changing a password,
 //! reaches connections that are already open. A wrong password and an unknown user look the same, and take as long.
-//! However many strangers try passwords, they get one core between them, and never delay a user who was here before.
+//! However many strangers try passwords, they get one core between them, and guess no faster than [`turns`] allows.
+
+mod turns;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -19,7 +21,9 @@ use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
 use sql::{Catalog, Error, Need, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
+
+use self::turns::Turns;
 
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
@@ -27,7 +31,6 @@ pub const ADMINISTRATOR: &str = "deltrie";
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 
 const SALT_BYTES: usize = 16;
-const MAX_WAITING_STRANGERS: usize = 16_384;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
 const WATCHERS_TIME_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
@@ -38,6 +41,8 @@ pub trait Client: Sync {
     fn address(&self) -> SocketAddr;
     /// Whether nobody has signed in on it yet.
     fn is_stranger(&self) -> bool;
+    /// Whether `caller` signed in on it last.
+    fn is_known_as(&self, caller: &Caller) -> bool;
     /// Says that `caller` has signed in.
     fn recognise(&self, caller: &Caller);
     /// Says that a call has failed to sign in.
@@ -48,21 +53,16 @@ pub struct Access {
     node: Node,
     /// `None` if the node runs without credentials.
     administrator: Option<Verifier>,
-    queue: Queue,
+    turns: Turns,
+    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
+    proven: Mutex<HashMap<String, Vec<u8>>>,
     hashing: Semaphore,
     refusals: AtomicU64,
     refusal_logged: Mutex<Option<Instant>>,
 }
 
-/// The strangers who wait for the slow hash, and the passwords that need not.
-struct Queue {
-    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
-    proven: Mutex<HashMap<String, Vec<u8>>>,
-    places: Semaphore,
-}
-
 /// A user whose password has been checked.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Caller {
     pub name: Arc<str>,
     /// What it was checked against, which tells it from a later user of the same name.
@@ -92,7 +92,8 @@ impl Access {
         Self {
             node,
             administrator,
-            queue: Queue::new(MAX_WAITING_STRANGERS),
+            turns: Turns::default(),
+            proven: Mutex::default(),
             hashing: Semaphore::new(1),
             refusals: AtomicU64::new(0),
             refusal_logged: Mutex::default(),
@@ -161,27 +162,36 @@ impl Access {
         let (name, password) = login.ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
-        let is_proven = |verifier: &Verifier| self.queue.is_proven(&name, &password, verifier);
-        let _waiting = match client.is_stranger() {
-            true => self.queue.join(&name, &password, &self.verifier_in(&self.node.known_catalog(), &name))?,
-            false => None,
-        };
         let verifier = self.verifier(&name, purpose).await?;
-        let caller = Caller::new(&name, &verifier);
-        if is_proven(&verifier) {
+        let (caller, quick_hash) = (Caller::new(&name, &verifier), verifier.quick_hash(&password));
+        let is_proven = || self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick_hash).into());
+        // Such a connection has given the password before, and so has nothing to guess.
+        if client.is_known_as(&caller) && is_proven() {
             return Ok(caller);
         }
-        let turn = self.hashing.acquire().await.map_err(Error::internal)?;
-        if is_proven(&verifier) {
-            return Ok(caller);
-        }
-        // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
-        if !tokio::task::block_in_place(|| verifier.matches(&password)) {
-            return Err(self.refuse(client, &name));
-        }
-        self.queue.prove(name, &password, &verifier);
-        drop(turn);
-        Ok(caller)
+        let check = async {
+            if !is_proven() {
+                let _core = self.hashing.acquire().await.ok()?;
+                // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
+                tokio::task::block_in_place(|| verifier.matches(&password)).then_some(())?;
+                self.proven.lock().insert(name.clone(), quick_hash.clone());
+            }
+            Some(caller)
+        };
+        self.check_password(client, &name, check).await
+    }
+
+    /// Runs `check` in its turn. It gives `None` for a wrong password, and must not wait for the client.
+    pub async fn check_password<T>(
+        &self,
+        client: &dyn Client,
+        name: &str,
+        check: impl Future<Output = Option<T>>,
+    ) -> Result<T> {
+        let turn = self.turns.take(client.address().ip(), name).await;
+        let outcome = check.await.ok_or_else(|| self.refuse(client, name))?;
+        turn.was_right();
+        Ok(outcome)
     }
 
     /// Counts a wrong password. The log names only users that exist, since people type passwords into the wrong box.
@@ -221,30 +231,6 @@ impl Access {
 
     pub fn require(&self, caller: &Caller, need: impl Into<Need>) -> Result<()> {
         if caller.is_administrator() { Ok(()) } else { caller.require(&self.node.known_catalog(), &need.into()) }
-    }
-}
-
-impl Queue {
-    fn new(places: usize) -> Self {
-        Self { proven: Mutex::default(), places: Semaphore::new(places) }
-    }
-
-    /// A stranger's place, unless its password needs none.
-    fn join(&self, name: &str, password: &str, verifier: &Verifier) -> Result<Option<SemaphorePermit<'_>>> {
-        if self.is_proven(name, password, verifier) {
-            return Ok(None);
-        }
-        let full = |_| Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.");
-        self.places.try_acquire().map(Some).map_err(full)
-    }
-
-    fn is_proven(&self, name: &str, password: &str, verifier: &Verifier) -> bool {
-        let quick = verifier.quick_hash(password);
-        self.proven.lock().get(name).is_some_and(|proven| proven.ct_eq(&quick).into())
-    }
-
-    fn prove(&self, name: String, password: &str, verifier: &Verifier) {
-        self.proven.lock().insert(name, verifier.quick_hash(password));
     }
 }
 
@@ -396,14 +382,5 @@ mod tests {
         let verifier = Verifier::new(letters);
         assert!(verifier.matches(ligature));
         assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
-    }
-
-    #[test]
-    fn a_password_that_has_been_right_passes_a_full_queue() {
-        let (queue, verifier) = (Queue::new(1), Verifier::new("right"));
-        queue.prove("user".into(), "right", &verifier);
-        let _guesser = queue.join("user", "wrong", &verifier).unwrap();
-        assert!(queue.join("user", "wrong too", &verifier).is_err());
-        assert!(queue.join("user", "right", &verifier).is_ok());
     }
 }

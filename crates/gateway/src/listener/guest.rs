@@ -149,6 +149,10 @@ impl Client for Guest {
         self.standing.lock().caller.is_none()
     }
 
+    fn is_known_as(&self, caller: &Caller) -> bool {
+        self.standing.lock().caller.as_ref() == Some(caller)
+    }
+
     fn recognise(&self, caller: &Caller) {
         let mut standing = self.standing.lock();
         standing.place_among_strangers = None;

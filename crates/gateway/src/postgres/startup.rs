@@ -120,7 +120,9 @@ async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller
     let (challenge, scram) =
         ScramServerAuth::new().on_client_first_message(&first, verifier.for_scram()).map_err(wrong)?;
     wire.put(Authentication::SASLContinue(challenge.into()));
-    let signature = scram.on_client_final_message(&password_message(wire).await?).map_err(wrong)?;
+    let proof = password_message(wire).await?;
+    let check = async { scram.on_client_final_message(&proof).ok() };
+    let signature = access.check_password(guest.as_ref(), name, check).await?;
     wire.put(Authentication::SASLFinal(signature.into()));
     Ok(caller)
 }
