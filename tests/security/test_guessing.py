@@ -11,7 +11,7 @@ import time
 import psycopg
 import pytest
 from harness import expect_status, read
-from harness.users import as_user, connect
+from harness.users import as_user, connect, secure  # noqa: F401
 
 PAUSE_S = 0.1
 

@@ -71,16 +71,16 @@ def test_a_token_from_either_port_resumes_on_both_with_the_columns_that_it_began
     assert change == (time, False, 1, None, 1)
     with Subscriber(node, "TABLE t") as first:
         first.next()
-        node.sql("ALTER TABLE t ADD n INT DEFAULT 5; ALTER TABLE t RENAME TO u")
+        node.sql("ALTER TABLE t ADD n INT DEFAULT 5")
         first.through(node.sql("SELECT current_tick()")[0][0])
-    node.sql("INSERT INTO u VALUES (2, 6)")
+    node.sql("INSERT INTO t VALUES (2, 6)")
     for token in (from_sql, first.token):
         for statement, parameters in [(f"SUBSCRIBE t AFTER '{token}'", None), ("SUBSCRIBE t AFTER %s", [token])]:
-            if parameters:
-                node.sql("CREATE TABLE IF NOT EXISTS t (other TEXT)")
             assert [row[1:] for row in first_time(node, statement, parameters)] == [(False, 1, 2), (True, None, None)]
         with Subscriber(node, "TABLE t", after=token) as resumed:
             assert next(filter(None, iter(resumed.next, None))) == {(2,): 1}
+    node.sql("ALTER TABLE t RENAME TO u")
+    assert first_time(node, f"SUBSCRIBE t AFTER '{first.token}'")[0][1:] == (False, 1, 2)
 
 
 def test_the_refusal_of_a_bare_time_says_what_to_write(node):

@@ -18,10 +18,7 @@ impl Options {
     pub fn resolve(written: &BTreeMap<String, OptionValue>, catalog: &Catalog) -> Result<Self> {
         let mut options = Self::default();
         for (name, value) in written {
-            let text = match value {
-                OptionValue::Text(text) => text,
-                OptionValue::Secret(secret) => catalog.secret(secret)?,
-            };
+            let text = &catalog.option_text(name, value)?;
             if sql::is_sensitive_option(name, text) || matches!(value, OptionValue::Secret(_)) {
                 options.hidden.push(text.to_owned());
             }
@@ -35,6 +32,13 @@ impl Options {
         options.hidden.retain(|text| !text.is_empty());
         options.hidden.sort_by_key(|text| std::cmp::Reverse(text.len()));
         Ok(options)
+    }
+
+    /// Those that this node can open, for what must go on without a sink's password.
+    pub fn readable(written: &BTreeMap<String, OptionValue>, catalog: &Catalog) -> Result<Self> {
+        let mut readable = written.clone();
+        readable.retain(|name, value| catalog.option_text(name, value).is_ok());
+        Self::resolve(&readable, catalog)
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {

@@ -97,7 +97,7 @@ struct Execution<'a> {
 impl Execution<'_> {
     fn check_exists(&self, catalog: &Catalog) -> Result<()> {
         match self.object {
-            ConnectorObject::Secret => catalog.secret(self.name).map(drop),
+            ConnectorObject::Secret => catalog.check_secret(self.name),
             object => catalog.connector(object, self.name).map(drop),
         }
     }
@@ -228,8 +228,14 @@ impl Execution<'_> {
     }
 
     async fn set_options(&self, catalog: &Catalog, options: &BTreeMap<String, OptionValue>) -> Result<Vec<String>> {
-        let existing = catalog.connector(self.object, self.name)?;
-        let mut draft = Connector::clone(existing);
+        let mut existing = Connector::clone(catalog.connector(self.object, self.name)?);
+        // What is sealed under a lost key can't be compared with its replacement.
+        for (name, old) in existing.options.iter_mut() {
+            if let Some(new) = options.get(name).filter(|_| catalog.option_text(name, old).is_err()) {
+                *old = new.clone();
+            }
+        }
+        let (mut draft, existing) = (existing.clone(), &Arc::new(existing));
         draft.options.extend(options.clone());
         let Checked { tasks, notes, notices } = self.check(catalog, &draft, Some(existing)).await?;
         let set = |connector: &mut Connector| {
@@ -354,7 +360,7 @@ fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
 fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<String> {
     let taken = TABLE_OPTIONS.into_iter().filter_map(|name| match options.remove(name)? {
         OptionValue::Text(text) => Some(Ok(format!("{name} = {}", quote_literal(&text)))),
-        OptionValue::Secret(_) => Some(Err(invalid(format!("{name} can't be a secret")))),
+        _ => Some(Err(invalid(format!("{name} can't be a secret")))),
     });
     let taken = taken.collect::<Result<Vec<_>>>()?;
     Ok(if taken.is_empty() { String::new() } else { format!(" WITH ({})", taken.join(", ")) })

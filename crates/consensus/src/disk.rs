@@ -108,6 +108,15 @@ impl Disk {
         .await
     }
 
+    /// Replaces the file by one with only what is in memory.
+    pub(crate) async fn rewrite(&self) -> io::Result<()> {
+        synced(|done| {
+            let contents = self.contents.lock();
+            self.submit(Work::Rewrite(Box::new(contents.clone())), done)
+        })
+        .await
+    }
+
     /// Reads the file back now and then, and writes it again from memory if it is damaged or gone. Returns if that fails.
     pub(crate) async fn scrub(&self, folder: &Folder) -> io::Result<()> {
         let is_damaged = async || {
@@ -120,11 +129,7 @@ impl Disk {
             // A file that is replaced while it is being read looks damaged once.
             if is_damaged().await? && is_damaged().await? {
                 tracing::warn!("the consensus log is damaged, and is written again");
-                synced(|done| {
-                    let contents = self.contents.lock();
-                    self.submit(Work::Rewrite(Box::new(contents.clone())), done)
-                })
-                .await?;
+                self.rewrite().await?;
             }
         }
     }

@@ -50,6 +50,11 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
 
     /// Must depend on nothing but the state and the command, and must not panic.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
+
+    /// When a command changes this, each voter soon erases from its file all commands and states before that one.
+    fn erasure(&self) -> Option<u64> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -28,6 +28,7 @@ const MAX_TERM_BOUNDARIES: usize = 512;
 /// A [`Machine`] behind its encoding, so that the rest of the crate need not be generic.
 pub(crate) trait State: Any + Send + Sync {
     fn apply_encoded(&mut self, command: &[u8]) -> postcard::Result<Vec<u8>>;
+    fn erasure(&self) -> Option<u64>;
     fn encode(&self) -> postcard::Result<Vec<u8>>;
     fn restore(&mut self, encoded: &[u8]) -> postcard::Result<()>;
 }
@@ -35,6 +36,10 @@ pub(crate) trait State: Any + Send + Sync {
 impl<M: Machine> State for M {
     fn apply_encoded(&mut self, command: &[u8]) -> postcard::Result<Vec<u8>> {
         postcard::to_stdvec(&self.apply(postcard::from_bytes(command)?))
+    }
+
+    fn erasure(&self) -> Option<u64> {
+        Machine::erasure(self)
     }
 
     fn encode(&self) -> postcard::Result<Vec<u8>> {
@@ -50,6 +55,8 @@ pub(crate) struct Applied {
     pub last: Option<Position>,
     pub membership: StoredMembership,
     pub state: Box<dyn State>,
+    /// No entry up to this one, and no snapshot before it, may stay on disk.
+    pub erase_through: Option<Position>,
     /// The entries on both sides of each change of leader. They tell a snapshot of another history from a later one.
     term_boundaries: VecDeque<Position>,
 }
@@ -60,6 +67,8 @@ impl Applied {
         self.state.restore(state).map_err(io::Error::other)?;
         self.term_boundaries = term_boundaries;
         self.last.clone_from(&snapshot.last);
+        // A crash may have come between this snapshot and the erasing.
+        self.erase_through = self.state.erasure().and(snapshot.last.clone());
         self.membership.clone_from(&snapshot.membership);
         Ok(())
     }
@@ -129,8 +138,13 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn new(state: Box<dyn State>, disk: Disk, confirmed: watch::Receiver<Confirmed>) -> io::Result<Self> {
-        let mut applied =
-            Applied { last: None, membership: StoredMembership::default(), state, term_boundaries: VecDeque::new() };
+        let mut applied = Applied {
+            last: None,
+            membership: StoredMembership::default(),
+            state,
+            erase_through: None,
+            term_boundaries: VecDeque::new(),
+        };
         if let Some(snapshot) = &disk.contents.lock().snapshot {
             applied.restore(snapshot)?;
         }
@@ -194,7 +208,11 @@ impl RaftStateMachine<Types> for Replica {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => {
+                    let erasure = applied.state.erasure();
                     reply = applied.state.apply_encoded(&command.0).map_err(io::Error::other)?;
+                    if applied.state.erasure() != erasure {
+                        applied.erase_through = Some(entry.log_id.clone());
+                    }
                 }
                 EntryPayload::Membership(membership) => {
                     applied.membership = StoredMembership::new(Some(entry.log_id.clone()), membership);

@@ -2,12 +2,17 @@
 //!
 //! Every voter has its entries in memory, and one may hold megabytes. So once they outweigh the snapshot by
 //! [`MAX_EXTRA_BYTES`], all but the last few are replaced by a new one. Snapshots then cost no more than the entries did.
+//! What the machine wants [erased](crate::Machine::erasure) goes the same way, and then leaves the file at once.
 
 use std::{io, time::Duration};
 
 use openraft::EntryPayload;
 
-use crate::{folder::Contents, raft::Entry, voter::Voter};
+use crate::{
+    folder::Contents,
+    raft::{Entry, Position},
+    voter::Voter,
+};
 
 /// Small entries never reach this before Raft trims them by their number.
 const MAX_EXTRA_BYTES: usize = 4 << 20;
@@ -20,11 +25,21 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// Returns only if Raft has failed.
 pub(crate) async fn run(voter: &Voter) -> io::Result<()> {
+    let mut erased = None;
     loop {
-        let step = next_step(&voter.disk.contents.lock());
+        let to_erase = voter.applied.read().erase_through.clone().filter(|last| Some(last) != erased.as_ref());
+        let step = {
+            let contents = voter.disk.contents.lock();
+            to_erase.as_ref().and_then(|last| step_to_erase(&contents, last)).or_else(|| next_step(&contents))
+        };
         let asked = match step {
             Some(Step::Snapshot) => voter.raft.trigger().snapshot().await,
             Some(Step::TrimThrough(index)) => voter.raft.trigger().purge_log(index).await,
+            Some(Step::Rewrite) => {
+                voter.disk.rewrite().await?;
+                erased = to_erase;
+                Ok(())
+            }
             None => Ok(()),
         };
         asked.map_err(io::Error::other)?;
@@ -40,6 +55,15 @@ pub(crate) fn is_oversized(entries: &[Entry]) -> bool {
 enum Step {
     Snapshot,
     TrimThrough(u64),
+    Rewrite,
+}
+
+fn step_to_erase(contents: &Contents, last: &Position) -> Option<Step> {
+    let reaches = |position: Option<&Position>| position.is_some_and(|position| position.index >= last.index);
+    if !reaches(contents.snapshot.as_ref().and_then(|snapshot| snapshot.last.as_ref())) {
+        return reaches(contents.confirmed.as_ref()).then_some(Step::Snapshot);
+    }
+    Some(if reaches(contents.trimmed.as_ref()) { Step::Rewrite } else { Step::TrimThrough(last.index) })
 }
 
 fn next_step(contents: &Contents) -> Option<Step> {

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 /// A smaller catalog holds up what is behind it for at most a twentieth of a second at 10 Mbit/s.
 const MIN_LARGE_BYTES: usize = 64 << 10;
 
+/// Writing it has all that the catalog held before erased from the log.
+pub const ERASE_ENTRY: &str = "erase history";
+
 /// Every entry, as committed. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -64,6 +67,11 @@ impl Catalog {
 
     pub(crate) fn parity(&self) -> Option<Parity> {
         Parity::ALL.into_iter().find(|parity| self.entries.contains_key(parity.entry()))
+    }
+
+    /// When its history was last to be erased.
+    pub(crate) fn erased_at(&self) -> Option<Time> {
+        self.entries.get(ERASE_ENTRY).map(|entry| entry.time)
     }
 
     /// Whether `edit` only removes entries, and they are gone by its version.

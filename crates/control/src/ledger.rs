@@ -114,6 +114,11 @@ impl Ledger {
         self.last_committed.as_deref().filter(|last| last.generation != self.generation())
     }
 
+    /// Whether the topology's copy of the catalog is part of a history that is to be erased. Only a new generation replaces it.
+    pub fn keeps_erased(&self) -> bool {
+        self.topology.as_ref().is_some_and(|topology| topology.catalog.erased_at() != self.catalog.erased_at())
+    }
+
     fn begin(&mut self, draft: Draft) {
         let mut ends = self.topology.as_ref().map(|topology| topology.ends.clone()).unwrap_or_default();
         ends.push(self.generation(), self.committed);
@@ -171,6 +176,10 @@ impl consensus::Machine for Ledger {
     type Command = Command;
     /// [`Ledger::applied`] after the command, or nothing if the command was out of date.
     type Reply = Option<u64>;
+
+    fn erasure(&self) -> Option<u64> {
+        Some(self.topology.as_ref()?.catalog.erased_at()?.0)
+    }
 
     fn apply(&mut self, command: Command) -> Option<u64> {
         let current = self.generation();

@@ -41,7 +41,7 @@ mod transfers;
 mod tree;
 
 pub use backoff::Backoff;
-pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
+pub use catalog::{Catalog, CatalogEntry, ERASE_ENTRY, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;
 pub use consensus::{Init, InitStage};

@@ -137,6 +137,7 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         producer_idle_time: Duration::from_secs(arguments.producer_idle_seconds.into()),
         listen_everywhere: arguments.listen_everywhere,
         tls: credentials.map(Credentials::for_peers),
+        sealing_keys: credentials.map(Credentials::sealing_keys).unwrap_or_default(),
     }
 }
 

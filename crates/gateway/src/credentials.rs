@@ -25,6 +25,8 @@ const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
 const PASSWORD: &str = "password";
 const VERIFIER: &str = "password.scram";
+/// That of the cluster's former credentials, if whoever runs it has put it there.
+const FORMER_VERIFIER: &str = "former.scram";
 
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -37,6 +39,7 @@ pub struct Credentials {
     for_clients: ServerConfig,
     for_peers: node::Tls,
     pub(crate) administrator: Verifier,
+    former_administrator: Option<Verifier>,
 }
 
 impl Credentials {
@@ -103,8 +106,9 @@ impl Credentials {
         let roots = roots(dir)?;
         let chain = certificates(dir, CERTIFICATE)?;
         let key = PrivateKeyDer::from_pem_slice(read(dir, KEY)?.as_bytes()).map_err(at(&dir.join(KEY)))?;
-        let administrator = Verifier::parse(&read(dir, VERIFIER)?).ok_or("it is not a SCRAM verifier");
-        let administrator = administrator.map_err(at(&dir.join(VERIFIER)))?;
+        let administrator = verifier(dir, VERIFIER)?;
+        let former_administrator =
+            dir.join(FORMER_VERIFIER).exists().then(|| verifier(dir, FORMER_VERIFIER)).transpose()?;
 
         let members = WebPkiClientVerifier::builder_with_provider(roots.clone(), ciphers()).build().map_err(at(dir))?;
         let server = server_config()?.with_client_cert_verifier(members);
@@ -113,12 +117,18 @@ impl Credentials {
         let client = client.with_client_auth_cert(chain.clone(), key.clone_key()).map_err(at(dir))?;
         let for_peers = node::Tls { server: Arc::new(server), client: Arc::new(client), name: node_name() };
         let for_clients = server_config()?.with_no_client_auth().with_single_cert(chain, key).map_err(at(dir))?;
-        Ok(Self { for_clients, for_peers, administrator })
+        Ok(Self { for_clients, for_peers, administrator, former_administrator })
     }
 
     /// The `secret` of `owner`, as a backup holds it for a cluster with these credentials.
     pub fn seal(&self, owner: &str, secret: &str) -> sql::Result<String> {
-        session::backups::seal(&self.administrator, owner, secret)
+        self.administrator.sealing_key().seal(owner, secret)
+    }
+
+    /// They come from the password's verifier, which new certificates leave as it is.
+    pub fn sealing_keys(&self) -> Arc<sql::SealingKeys> {
+        let former = self.former_administrator.as_ref().map(Verifier::sealing_key);
+        Arc::new(sql::SealingKeys { current: Some(self.administrator.sealing_key()), former })
     }
 
     /// Mutual TLS, by which nodes prove to each other that they belong.
@@ -168,6 +178,10 @@ fn roots(dir: &Path) -> io::Result<Arc<RootCertStore>> {
 
 fn certificates(dir: &Path, name: &str) -> io::Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_slice_iter(read(dir, name)?.as_bytes()).collect::<Result<_, _>>().map_err(at(&dir.join(name)))
+}
+
+fn verifier(dir: &Path, name: &str) -> io::Result<Verifier> {
+    Verifier::parse(&read(dir, name)?).ok_or("it is not a SCRAM verifier").map_err(at(&dir.join(name)))
 }
 
 fn read(dir: &Path, name: &str) -> io::Result<String> {

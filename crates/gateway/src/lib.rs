@@ -106,6 +106,7 @@ impl Ports {
             never = session::expiry::expire(frontend.clone()) => match never {},
             never = session::temporary::drop_abandoned(frontend.clone()) => match never {},
             never = session::upgrade::finish(frontend.clone()) => match never {},
+            never = session::sealing::seal_exposed(frontend.clone()) => match never {},
             never = staged::sweep(frontend.clone()) => match never {},
             outcome = flight::serve(frontend.clone(), self.flight.sockets(tls("h2"))) => outcome,
             never = self.http_server.accept(&mut self.http) => match never {},

@@ -89,6 +89,7 @@ pub struct Config {
     pub listen_everywhere: bool,
     /// With which nodes prove to each other that they belong.
     pub tls: Option<Tls>,
+    pub sealing_keys: Arc<sql::SealingKeys>,
 }
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.

@@ -206,11 +206,6 @@ impl Access {
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
     }
 
-    /// `None` if the node runs without credentials, and so knows nothing secret.
-    pub(crate) fn administrator(&self) -> Option<&Verifier> {
-        self.administrator.as_ref()
-    }
-
     /// As [`Caller::producer`]. Without credentials, a client that names a user was the administrator until the cluster had
     /// users, or format 3. Its producer must not then begin again as the user's, and have its batches applied twice.
     pub async fn producer(&self, caller: &Caller, name: &str) -> Result<String> {
@@ -323,9 +318,9 @@ impl Verifier {
         stringprep::saslprep(password).is_ok_and(|normal| normal.is_empty() || password.contains(is_barred))
     }
 
-    /// 32 bytes that only those who have this verifier know.
-    pub(crate) fn backup_key(&self) -> Vec<u8> {
-        self.keyed_hash("key", "backup")
+    /// A key that only those who have this verifier know. Backups are sealed under it too.
+    pub fn sealing_key(&self) -> sql::SealingKey {
+        sql::SealingKey::new(&self.keyed_hash("key", "backup").try_into().expect("SHA-256 gives 32 bytes"))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

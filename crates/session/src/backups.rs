@@ -10,13 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use backup::{Manifest, Proof, Report, Request, Unproved};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use futures::Stream;
 use repr::{Parity, RelationId};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::Deserialize;
-use sql::{Altered, Catalog, ConnectorObject, Error, Result, Rights, User};
+use sql::{Altered, Catalog, ConnectorObject, Error, Result, Rights, SealingKey, User};
 
 use crate::access::{ADMINISTRATOR, Caller, Verifier};
 use crate::{Frontend, introspection};
@@ -121,7 +118,7 @@ impl Frontend {
             (catalog.users().any(|user| user.name != ADMINISTRATOR), "users and their rights"),
             (has(ConnectorObject::Source), "sources, whose tables it has as ordinary ones"),
             (has(ConnectorObject::Sink), "sinks"),
-            (catalog.secrets().next().is_some(), "secrets"),
+            (catalog.has_secrets(), "secrets"),
         ];
         let lacks = lacks.iter().filter(|(has_any, _)| *has_any).map(|(_, what)| what.to_string()).collect();
         Ok(Proof { version: catalog.version(), unproved: unproved(catalog).await?, lacks })
@@ -187,28 +184,18 @@ impl Frontend {
 
     /// What a backup may hold of the `secret` of `owner`. That is an empty text if there are no credentials.
     pub fn seal(&self, owner: &str, secret: &str) -> Result<String> {
-        self.access.administrator().map_or(Ok(String::new()), |administrator| seal(administrator, owner, secret))
+        self.node.known_catalog().keys().current.as_ref().map_or(Ok(String::new()), |key| key.seal(owner, secret))
     }
 
     /// `None` unless it was sealed under these credentials.
     pub fn unseal(&self, owner: &str, sealed: &str) -> Option<String> {
-        // Without credentials, the first backups were sealed under zeros.
-        let key = self.access.administrator().map_or_else(|| vec![0; 32], Verifier::backup_key);
-        let mut bytes = BASE64.decode(sealed).ok()?;
-        let (nonce, sealed) = bytes.split_first_chunk_mut()?;
-        let secret = cipher(&key).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(owner), sealed).ok()?;
-        String::from_utf8(secret.to_vec()).ok()
+        let catalog = self.node.known_catalog();
+        match catalog.keys().current {
+            Some(_) => catalog.keys().open(owner, sealed),
+            // Without credentials, the first backups were sealed under zeros.
+            None => SealingKey::new(&[0; 32]).open(owner, sealed),
+        }
     }
-}
-
-/// Seals the `secret` of `owner` for the clusters whose credentials have this `administrator`.
-pub fn seal(administrator: &Verifier, owner: &str, secret: &str) -> Result<String> {
-    let nonce: [u8; NONCE_LEN] = rand::random();
-    let mut bytes = secret.as_bytes().to_vec();
-    cipher(&administrator.backup_key())
-        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(owner), &mut bytes)
-        .map_err(Error::internal)?;
-    Ok(BASE64.encode([&nonce[..], &bytes].concat()))
 }
 
 fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
@@ -238,8 +225,4 @@ fn lineage_of(catalog: &Catalog, name: &str) -> Option<RelationId> {
 async fn unproved(catalog: Arc<Catalog>) -> Result<Vec<(String, Option<String>, Unproved)>> {
     let all = host::spawn_blocking(move || catalog.unproved()).await.map_err(Error::internal)?.into_iter();
     Ok(all.map(|it| (it.name, it.noun.map(str::to_owned), Unproved { why: it.why, bare: it.bare })).collect())
-}
-
-fn cipher(key: &[u8]) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("SHA-256 gives a key's length"))
 }

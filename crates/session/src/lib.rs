@@ -14,6 +14,7 @@ pub mod monitor;
 pub mod pg_types;
 pub mod replaced;
 pub mod rewrite;
+pub mod sealing;
 mod sequences;
 pub mod staged;
 pub mod subscription;

@@ -163,6 +163,7 @@ impl World {
             producer_idle_time: Duration::from_secs(7 * 24 * 3600),
             listen_everywhere: false,
             tls: None,
+            sealing_keys: Default::default(),
         };
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");

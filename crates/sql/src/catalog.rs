@@ -29,6 +29,7 @@ mod print;
 mod proof;
 mod relation;
 mod salvage;
+mod sealing;
 mod sequence;
 mod set_aside;
 mod staged_writes;
@@ -53,6 +54,7 @@ pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensit
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
+pub use entries::ERASE_ENTRY;
 pub use foreign_key::Reference;
 pub use former_names::{ColumnNames, Naming, other_names_at};
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
@@ -63,6 +65,7 @@ pub(crate) use options::{invalid_option, is_storage_parameter};
 pub use print::{Listed, Spelling};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
+pub use sealing::{SealingKey, SealingKeys};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::{Retirement, StagedPart};
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
@@ -107,7 +110,8 @@ pub struct Catalog {
     has_dropped_a_user: bool,
     parity: Option<repr::Parity>,
     connectors: BTreeMap<u64, Arc<Connector>>,
-    secrets: BTreeMap<Arc<str>, Arc<connectors::Secret>>,
+    secrets: BTreeMap<Arc<str>, Arc<sealing::Secret>>,
+    keys: Arc<SealingKeys>,
     staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
     name_logs: former_names::NameLogs,
     /// In a catalog with [the names of another time](Self::named_as): the columns that queries see.
@@ -149,6 +153,7 @@ impl Catalog {
             parity: None,
             connectors: BTreeMap::new(),
             secrets: BTreeMap::new(),
+            keys: Arc::default(),
             staged_writes: BTreeMap::new(),
             name_logs: BTreeMap::new(),
             former_columns: BTreeMap::new(),

@@ -224,6 +224,7 @@ impl Coordinator {
             _ if self.can_relieve(old) => "some shards don't fit in their owner's memory".into(),
             _ if self.concerns.stall.is_hopeless() => "the last generation has stalled".into(),
             _ if matches!(self.phase, Phase::Gathering) => "there is a new coordinator".into(),
+            _ if self.ledger.keeps_erased() => "secrets have been sealed, and their former copies are erased".into(),
             _ if !draft.drained.is_empty() => "a node has finished draining".into(),
             _ => match draft.passed_over.symmetric_difference(&self.ledger.passed_over).next() {
                 Some(node) if draft.passed_over.contains(node) => format!("{node} can't save new copies"),

@@ -234,6 +234,7 @@ impl Coordinator {
         }
         committing
             && (!self.drains.is_empty()
+                || self.ledger.keeps_erased()
                 || self.moves.is_due(now, topology)
                 || self.to_pass_over(now, topology).is_some())
     }

@@ -90,8 +90,9 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(now: Instant, address: Address, workers: usize) -> Self {
-        let catalog = Arc::new(Catalog::empty_at(repr::Version::OLDEST));
+    pub fn new(now: Instant, address: Address, workers: usize, keys: Arc<sql::SealingKeys>) -> Self {
+        assert_eq!(sql::ERASE_ENTRY, control::ERASE_ENTRY, "the one writes what the other heeds");
+        let catalog = Arc::new(Catalog::empty_at(repr::Version::OLDEST).with_keys(keys));
         Self {
             address,
             workers,

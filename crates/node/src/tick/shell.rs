@@ -41,7 +41,8 @@ struct Running {
 
 impl Shell {
     pub fn new(parts: Arc<Parts>, reports: Reports) -> Self {
-        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count());
+        let keys = parts.config.sealing_keys.clone();
+        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count(), keys);
         Self { parts, driver, reports, gauge: Gauge::default(), running: None }
     }
 

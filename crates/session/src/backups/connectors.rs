@@ -74,20 +74,21 @@ impl SealedConnectors {
         frontend: &Frontend,
     ) -> Result<Option<serde_json::Value>> {
         let mut sealed = Self { positions, ..Self::default() };
-        for (name, value) in catalog.secrets() {
-            sealed.secrets.insert(name.to_owned(), frontend.seal(name, value)?);
+        for secret in catalog.sealed_secrets() {
+            let (name, value) = secret?;
+            sealed.secrets.insert(name.to_owned(), value);
         }
         for connector in catalog.connectors() {
             let mut connector = connector.for_backup(catalog)?;
             for (name, value) in &mut connector.options {
-                if let OptionValue::Text(text) = value {
-                    let is_sealed = sql::is_sensitive_option(name, text);
-                    *text = if is_sealed {
+                *value = OptionValue::Text(match &*value {
+                    OptionValue::Secret(_) => continue,
+                    OptionValue::Sealed(text) => format!("{SEALED}{text}"),
+                    OptionValue::Text(text) if sql::is_sensitive_option(name, text) => {
                         format!("{SEALED}{}", frontend.seal(name, text)?)
-                    } else {
-                        format!("{PLAIN}{text}")
-                    };
-                }
+                    }
+                    OptionValue::Text(text) => format!("{PLAIN}{text}"),
+                });
             }
             sealed.connectors.push(connector);
         }
@@ -104,7 +105,7 @@ impl SealedConnectors {
     ) -> Result<Vec<String>> {
         let mut remarks = Vec::new();
         for (name, sealed) in &self.secrets {
-            if catalog.secret(name).is_err() {
+            if catalog.check_secret(name).is_err() {
                 let value = frontend.unseal(name, sealed);
                 let statement = format!("ALTER SECRET {} AS '...'", quote_identifier(name));
                 remarks.extend(value.is_none().then(|| format!("A secret needs its value again: {statement}")));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::sealing::Secret;
 use super::standstill::Standstill;
 use super::{Catalog, ColumnId, Notice, Relation};
 use crate::{ConnectorObject, Error, Result, SqlState};
@@ -82,30 +83,24 @@ pub enum Unreadable {
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OptionValue {
-    /// It may hold a password.
+    /// It holds a password only in a statement, or in a cluster without credentials.
     Text(String),
     /// The name of a secret.
     Secret(String),
+    /// A sensitive text, as the catalog keeps it.
+    Sealed(String),
 }
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Secret(String);
 
 /// Whether an option's text is treated as a secret, though it is not given as one.
 pub fn is_sensitive_option(name: &str, text: &str) -> bool {
-    let has_user_in_url = text.split_once("://").is_some_and(|(_, rest)| rest.contains('@'));
+    // `expires_at` is SQL, which its table's definition shows anyway.
+    let has_user_in_url = name != "expires_at" && text.split_once("://").is_some_and(|(_, rest)| rest.contains('@'));
     has_user_in_url || ["connection", "password", "secret", "key_pem"].iter().any(|word| name.contains(word))
 }
 
 impl fmt::Debug for OptionValue {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("OptionValue")
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("Secret")
     }
 }
 
@@ -192,7 +187,8 @@ impl Catalog {
     }
 
     /// Adds `connector`, or replaces the one with its id.
-    pub fn with_connector(&self, connector: Connector) -> Result<Self> {
+    pub fn with_connector(&self, mut connector: Connector) -> Result<Self> {
+        self.keys.protect_options(&mut connector)?;
         let mut catalog = self.clone();
         catalog.connectors.insert(connector.id, Arc::new(connector));
         check_count(catalog.connectors.len(), "sources and sinks").map(|()| catalog)
@@ -205,20 +201,26 @@ impl Catalog {
         catalog
     }
 
-    /// Each one's name and value.
-    pub fn secrets(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.secrets.iter().map(|(name, secret)| (&**name, secret.0.as_str()))
+    pub fn has_secrets(&self) -> bool {
+        !self.secrets.is_empty()
     }
 
-    pub fn secret(&self, name: &str) -> Result<&str> {
-        self.secrets.get(name).map(|secret| secret.0.as_str()).ok_or_else(|| missing(ConnectorObject::Secret, name))
+    /// Fails unless it exists.
+    pub fn check_secret(&self, name: &str) -> Result<()> {
+        self.saved_secret(name).map(drop)
+    }
+
+    pub(super) fn saved_secret(&self, name: &str) -> Result<&Secret> {
+        self.secrets.get(name).map(Arc::as_ref).ok_or_else(|| missing(ConnectorObject::Secret, name))
     }
 
     /// Sets a secret, or removes it.
     pub fn with_secret(&self, name: &str, value: Option<&str>) -> Result<Self> {
         let mut catalog = self.clone();
         match value {
-            Some(value) => catalog.secrets.insert(name.into(), Arc::new(Secret(value.to_owned()))),
+            Some(value) => {
+                catalog.secrets.insert(name.into(), Arc::new(self.keys.protect(name, Secret::Clear(value.to_owned()))?))
+            }
             None => catalog.secrets.remove(name),
         };
         check_count(catalog.secrets.len(), "secrets").map(|()| catalog)

@@ -27,6 +27,8 @@ const OBJECT_PREFIX: &str = "object/";
 const USER_PREFIX: &str = "user/";
 const CONNECTOR_PREFIX: &str = "connector/";
 const SECRET_PREFIX: &str = "secret/";
+/// It is written with a change whose former entries must leave the disks.
+pub const ERASE_ENTRY: &str = "erase history";
 
 /// Each new generation brings every node the whole catalog, and a node that starts plans all of it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -64,6 +66,7 @@ impl Catalog {
             .chain(objects)
             .chain(connectors)
             .chain(secrets)
+            .chain(self.covers_exposed(earlier).then(|| (ERASE_ENTRY.to_owned(), Some(Bytes::new()))))
             .chain(users)
             .chain(staged)
             .chain(former_names)
@@ -200,7 +203,7 @@ impl Catalog {
         self.by_id(new.id).filter(|view| view.form == Form::View && new.pin == pin && is_same())
     }
 
-    /// Says whether it was the entry of a source, a sink or a secret.
+    /// Says whether it was the entry of a source, a sink or a secret, or [`ERASE_ENTRY`].
     fn take_connector_entry(&mut self, name: &str, entry: Option<(Time, &[u8])>) -> Result<bool> {
         match (name.strip_prefix(CONNECTOR_PREFIX), name.strip_prefix(SECRET_PREFIX), entry) {
             (Some(_), _, Some((time, bytes))) => {
@@ -211,7 +214,7 @@ impl Catalog {
             (Some(id), _, None) => _ = self.connectors.remove(&decode(name, id.as_bytes())?),
             (_, Some(secret), Some((_, bytes))) => _ = self.secrets.insert(secret.into(), decode(name, bytes)?),
             (_, Some(secret), None) => _ = self.secrets.remove(secret),
-            (None, None, _) => return Ok(false),
+            (None, None, _) => return Ok(name == ERASE_ENTRY),
         }
         Ok(true)
     }

@@ -112,7 +112,9 @@ fn syntax_error(object: ConnectorObject) -> Error {
 
 fn within_limits(change: ConnectorChange) -> Result<ConnectorChange> {
     let options_fit = |options: &BTreeMap<String, OptionValue>| {
-        let fits = |(OptionValue::Text(text) | OptionValue::Secret(text)): &OptionValue| text.len() <= MAX_VALUE_BYTES;
+        let fits = |(OptionValue::Text(text) | OptionValue::Secret(text) | OptionValue::Sealed(text)): &OptionValue| {
+            text.len() <= MAX_VALUE_BYTES
+        };
         options.len() <= MAX_OPTIONS && options.values().all(fits)
     };
     let fits = match &change.action {

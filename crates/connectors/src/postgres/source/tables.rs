@@ -102,7 +102,7 @@ pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
     match source.options.get(EXPIRES_AT) {
         None => Ok(None),
         Some(OptionValue::Text(text)) => Ok(Some(text)),
-        Some(OptionValue::Secret(_)) => Err(invalid("expires_at can't be a secret")),
+        Some(_) => Err(invalid("expires_at can't be a secret")),
     }
 }
 

@@ -79,7 +79,7 @@ fn is_behind(node: &Node, sink: u64) -> bool {
     let is_down = connector.is_paused || node.tasks().is_failing(sink, 0);
     let merges = || {
         connector.system == System::Postgres
-            || Options::resolve(&connector.options, &catalog).and_then(|it| it.flag("merge")) == Ok(true)
+            || Options::readable(&connector.options, &catalog).and_then(|it| it.flag("merge")) == Ok(true)
     };
     node.known_time().0.saturating_sub(position.0) > MAX_USUAL_LAG_MS
         && (is_down || !needs_first_snapshot(node, sink, position) && !merges())
@@ -105,7 +105,7 @@ async fn heavy_feed(node: &Node, sink: u64) -> Option<Feed> {
     let connector = catalog.connector_by_id(sink).filter(|_| is_behind(node, sink))?;
     let Role::Sink { from } = connector.role else { return None };
     let columns = Columns::of(connector, catalog.current(from)?).ok()?;
-    let options = Options::resolve(&connector.options, &catalog).ok()?;
+    let options = Options::readable(&connector.options, &catalog).ok()?;
     let checked_key = checked_key(connector.system, &options, &columns).ok()?;
     let scan = columns.scan;
     let history_bytes = node.history_bytes(&scan, node.sink_hold(sink)?).await;
