@@ -123,6 +123,8 @@ pub struct Binder<'a> {
     pub objection: Option<Error>,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
+    /// Whether every plain view is a barrier.
+    pub has_barriers: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
@@ -168,6 +170,7 @@ impl<'a> Binder<'a> {
             asked_for_zone: false,
             objection: None,
             computes_unbuilt_views: session.is_some(),
+            has_barriers: false,
             drawn_constants: 0,
             moves_keys: false,
             effects: Effects::default(),

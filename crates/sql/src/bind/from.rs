@@ -243,7 +243,11 @@ impl Binder<'_> {
             Kind::Index { .. } => {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
-            Kind::View => self.expand(relation),
+            Kind::View => {
+                let bound = self.expand(relation)?;
+                let is_barrier = self.is_barrier(relation, &bound.tree);
+                Ok(if is_barrier { Bound { tree: bound.tree.fenced(), ..bound } } else { bound })
+            }
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 self.compute(relation)
             }
@@ -252,6 +256,17 @@ impl Binder<'_> {
                 Ok(self.get(Origin::Relation(relation.clone()), schema))
             }
         }
+    }
+
+    /// Whether nothing that can fail may be moved into `view`, since a failure would tell of a row that the view hides.
+    ///
+    /// A one-off scan needs no fence: it tests the view's conditions first. A stored plan must not depend on grants, which change.
+    fn is_barrier(&self, view: &Relation, tree: &Tree) -> bool {
+        let is_of_scan = |it: &&Tree| matches!(it, Tree::Get { .. } | Tree::Map { .. } | Tree::Filter { .. });
+        self.has_barriers
+            || self.session.is_some()
+                && self.catalog.users().any(|user| user.reads_only_by_grant(view.lineage))
+                && !tree.operators().iter().all(is_of_scan)
     }
 
     /// A view's query, which sees nothing of the statement that names it.

@@ -64,6 +64,9 @@ impl Catalog {
         let mut definition =
             Definition::new(self.id_for(&form), qualified, sql, form, edition.unwrap_or(statement.edition));
         definition.pin = version.filter(|version| *version < self.version());
+        let creator = statement.user.as_ref().and_then(|name| self.user(name));
+        definition.has_barriers =
+            definition.form == Some(Form::View) && creator.is_some_and(|user| user.rights < super::Rights::Read);
         self.give_zone(&mut definition, statement);
         Ok(definition)
     }
@@ -109,7 +112,7 @@ impl Catalog {
         let accepted = match relation.form.clone() {
             Form::Table(table) => self.define_table(&mut relation, &table, path).map(|()| Vec::new()),
             Form::Index(index) => self.define_index(&mut relation, &index, path).map(|()| Vec::new()),
-            Form::View => self.define_view(&mut relation, &definition.depends_on, path, offers),
+            Form::View => self.define_view(&mut relation, definition, path, offers),
         };
         self.edition = Edition::CURRENT;
         self.pin = None;
@@ -174,7 +177,7 @@ impl Catalog {
     fn define_view(
         &mut self,
         view: &mut Relation,
-        depends_on: &[RelationId],
+        definition: &Definition,
         path: Option<&SearchPath>,
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
@@ -188,9 +191,10 @@ impl Catalog {
         }
         view.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::for_planning(self, view, path);
+        binder.has_barriers = definition.has_barriers;
         let is_unnamed = |id: &RelationId| view.inputs.iter().all(|input| input.id != *id);
         binder.names.unnamed =
-            depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
+            definition.depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
         let bound = binder.plan(&statement.query)?;
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;

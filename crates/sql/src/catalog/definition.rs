@@ -79,6 +79,9 @@ pub struct Definition {
     /// The version that it is planned by, if that is no longer the cluster's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pin: Option<Version>,
+    /// Whether it is a view whose creator could not read everything, and so must not see past the plain views that it names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_barriers: bool,
     /// The shared arrangements that it chose to use.
     pub accepted: Vec<Offer>,
     /// These two are saved so that a relation can be dropped without being planned.
@@ -128,6 +131,7 @@ impl Definition {
             staging: None,
             retirement: None,
             is_new: true,
+            has_barriers: false,
             is_bound_by_name: false,
             created: None,
             size_bytes: 0,

@@ -65,6 +65,12 @@ impl User {
         self.refuse(lacked.map(spelled))
     }
 
+    /// Whether it has been granted `relation`, and perhaps not what that is made from.
+    pub(crate) fn reads_only_by_grant(&self, relation: RelationId) -> bool {
+        self.rights < Rights::Read
+            && self.privileges.get(&relation).is_some_and(|held| held.contains(&Privilege::Select))
+    }
+
     pub fn owns(&self, id: RelationId) -> bool {
         self.privileges.get(&id).is_some_and(|held| held.contains(&Privilege::Own))
     }

@@ -1,0 +1,63 @@
+"""Whether a reader's expression fails tells it nothing about the rows that a view hides."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+TABLES = """
+    CREATE TABLE pay (id INT PRIMARY KEY, team INT, cents INT); CREATE INDEX ON pay (cents);
+    CREATE TABLE open (team INT PRIMARY KEY);
+    INSERT INTO pay VALUES (1, 1, 100), (2, 2, 777); INSERT INTO open VALUES (1);
+    CREATE USER ann PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO ann"""
+# Each shows only the first row.
+VIEWS = {
+    "filter": "SELECT * FROM pay WHERE team = 1",
+    "clock": "SELECT * FROM pay WHERE to_timestamp(team * 1e9) < now()",
+    "subquery": "SELECT * FROM pay WHERE team IN (SELECT team FROM open)",
+    "join": "SELECT pay.* FROM pay JOIN open USING (team)",
+    "having": "SELECT id, cents FROM pay GROUP BY id, cents HAVING max(team) = 1",
+    "except": "SELECT id, cents FROM pay EXCEPT SELECT id, cents FROM pay WHERE team = 2",
+}
+# Each would fail on the second row.
+PROBES = [
+    "SELECT id FROM shown WHERE 1 / (cents - 777) = 0",
+    "SELECT id FROM shown WHERE id > 0 AND cents > 0 AND 1 / (cents - 777) = 0",
+    "SELECT id FROM (SELECT id, 1 / (cents - 777) AS n FROM shown) s WHERE n = 0",
+    "SELECT a.id FROM shown a JOIN shown b ON 1 / (a.cents - 777) + 1 = b.id",
+    "SELECT id FROM shown WHERE 1 / (cents - 777) + 1 IN (SELECT id FROM shown)",
+    "SELECT id FROM shown a WHERE EXISTS (SELECT FROM shown b WHERE b.id >= a.id AND 1 / (b.cents - 777) = 0)",
+    "SELECT min(id) FROM shown GROUP BY 1 / (cents - 777)",
+]
+
+
+@pytest.fixture(params=VIEWS.values(), ids=VIEWS)
+def lone(start_cluster, request):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    for statement in [*TABLES.split(";"), f"CREATE VIEW shown AS {request.param}", "GRANT SELECT ON shown TO ann"]:
+        cluster[0].sql(statement)
+    return cluster
+
+
+def outcome(cluster, *statements):
+    """Ann's rows from the last of them, or the first failure's code."""
+    with contextlib.closing(cluster[0].connect(user="ann", password="x")) as ann:
+        try:
+            return [ann.execute(statement) for statement in statements][-1].fetchall()
+        except psycopg.Error as error:
+            return error.sqlstate
+
+
+def test_a_query_meets_no_hidden_row(lone):
+    assert [outcome(lone, probe) for probe in PROBES] == len(PROBES) * [[(1,)]]
+    for key in ("id = 2", "cents = 777"):
+        assert outcome(lone, f"SELECT id FROM shown WHERE {key} AND 1 / (cents - 777) = 0") == []
+    assert outcome(lone, f"CREATE VIEW own AS {PROBES[0]}", "TABLE own") == [(1,)]
+    assert outcome(lone, f"CREATE TABLE copied AS {PROBES[0]}", "TABLE copied") == [(1,)]
+
+
+def test_a_materialized_view_of_the_reader_meets_no_hidden_row(lone):
+    create = "CREATE MATERIALIZED VIEW m{} AS {}".format
+    assert [outcome(lone, create(n, probe), f"TABLE m{n}") for n, probe in enumerate(PROBES)] == len(PROBES) * [[(1,)]]
+    lone.restart_all()[0].sql("INSERT INTO pay VALUES (3, 2, 777)")
+    assert [outcome(lone, f"TABLE m{n}") for n in range(len(PROBES))] == len(PROBES) * [[(1,)]]
