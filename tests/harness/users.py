@@ -1,6 +1,9 @@
 """A cluster with credentials, and its users."""
 
 import base64
+import contextlib
+import hashlib
+import re
 
 import pytest
 from pyarrow import flight
@@ -31,6 +34,18 @@ def secure(tmp_path_factory):
 def as_user(name, password=None, timeout=None):
     words = base64.b64encode(f"{name}:{password or name + ' secret'}".encode())
     return flight.FlightCallOptions(headers=[(b"authorization", b"Basic " + words)], timeout=timeout)
+
+
+def has_salted_password(folder, password):
+    """Whether any file has the hash from which a SCRAM client makes its proofs."""
+    files = b""
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            files += path.read_bytes()
+    salts = set(re.findall(rb"SCRAM-SHA-256\$([^$]{24})\$", files))
+    assert salts
+    hashes = (hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(salt), 4096) for salt in salts)
+    return any(base64.b64encode(hash) in files for hash in hashes)
 
 
 def connect(node, name):

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import Producer, deltrie, eventually
+from harness.users import has_salted_password
 from samples import ARCHIVES, BACKUPS, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
 from samples import answers, behaviour, format_of, loader, lone_node, objects_behave, unpack
 
@@ -97,6 +98,8 @@ def test_folders_from_the_second_format_on_behave_as_they_did_and_the_rest_are_r
             assert behaviour(node) == json.loads(node.dir.with_name("behaviour.json").read_text())
             assert objects_behave(node, folder)
             assert format_of(folder) == format_of(cluster[0].dir)
+
+            eventually(lambda: not has_salted_password(folder, "never granted anything"))
 
             # Views that were saved by their inputs' names must outlast those names.
             views = answers(node, ["SELECT * FROM dear", "SELECT * FROM days", "SELECT * FROM notes"])

@@ -16,7 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
-use session::access::Verifier;
+use session::access::SaltedPassword;
 use tokio_rustls::TlsAcceptor;
 
 const AUTHORITY: &str = "ca.pem";
@@ -38,8 +38,8 @@ pub const NODE_NAME: &str = "node.deltrie.invalid";
 pub struct Credentials {
     for_clients: ServerConfig,
     for_peers: node::Tls,
-    pub(crate) administrator: Verifier,
-    former_administrator: Option<Verifier>,
+    pub(crate) administrator: SaltedPassword,
+    former_administrator: Option<SaltedPassword>,
 }
 
 impl Credentials {
@@ -64,7 +64,7 @@ impl Credentials {
         let mut files = Vec::new();
         if is_new {
             let password = Alphanumeric.sample_string(&mut rand::rng(), 32);
-            files.push((VERIFIER, SECRET, Verifier::new(&password).to_string()));
+            files.push((VERIFIER, SECRET, SaltedPassword::new(&password).to_string()));
             files.push((PASSWORD, SECRET, password));
             files.push((AUTHORITY_KEY, SECRET, key.serialize_pem()));
             files.push((AUTHORITY, PUBLIC, authority.self_signed(&key).map_err(at(dir))?.pem()));
@@ -127,7 +127,7 @@ impl Credentials {
 
     /// They come from the password's verifier, which new certificates leave as it is.
     pub fn sealing_keys(&self) -> Arc<sql::SealingKeys> {
-        let former = self.former_administrator.as_ref().map(Verifier::sealing_key);
+        let former = self.former_administrator.as_ref().map(SaltedPassword::sealing_key);
         Arc::new(sql::SealingKeys { current: Some(self.administrator.sealing_key()), former })
     }
 
@@ -180,8 +180,8 @@ fn certificates(dir: &Path, name: &str) -> io::Result<Vec<CertificateDer<'static
     CertificateDer::pem_slice_iter(read(dir, name)?.as_bytes()).collect::<Result<_, _>>().map_err(at(&dir.join(name)))
 }
 
-fn verifier(dir: &Path, name: &str) -> io::Result<Verifier> {
-    Verifier::parse(&read(dir, name)?).ok_or("it is not a SCRAM verifier").map_err(at(&dir.join(name)))
+fn verifier(dir: &Path, name: &str) -> io::Result<SaltedPassword> {
+    SaltedPassword::parse(&read(dir, name)?).ok_or("it is not a SCRAM verifier").map_err(at(&dir.join(name)))
 }
 
 fn read(dir: &Path, name: &str) -> io::Result<String> {

@@ -4,25 +4,23 @@
 //! reaches connections that are already open. A wrong password and an unknown user look the same, and take as long.
 //! However many strangers try passwords, they get one core between them, and guess no faster than [`turns`] allows.
 
+mod scram;
 mod turns;
 
 use std::collections::HashMap;
-use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use node::{Node, SHARED_PRODUCER_PREFIX};
 use parking_lot::Mutex;
-use pgwire::api::auth::Password;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
 use sql::{Catalog, Error, Need, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 
+pub use self::scram::{SaltedPassword, Verifier};
 use self::turns::Turns;
 
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
@@ -30,7 +28,6 @@ pub const ADMINISTRATOR: &str = "deltrie";
 
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 
-const SALT_BYTES: usize = 16;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
 const WATCHERS_TIME_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
@@ -52,10 +49,10 @@ pub trait Client: Sync {
 pub struct Access {
     node: Node,
     /// `None` if the node runs without credentials.
-    administrator: Option<Verifier>,
+    administrator: Option<(SaltedPassword, Verifier)>,
     turns: Turns,
     /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
-    proven: Mutex<HashMap<String, Vec<u8>>>,
+    proven: Mutex<HashMap<String, [u8; 32]>>,
     hashing: Semaphore,
     refusals: AtomicU64,
     refusal_logged: Mutex<Option<Instant>>,
@@ -65,8 +62,8 @@ pub struct Access {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Caller {
     pub name: Arc<str>,
-    /// What it was checked against, which tells it from a later user of the same name.
-    verifier: Arc<str>,
+    /// That of its password, which tells it from a later user of the same name.
+    salt: Arc<str>,
 }
 
 /// What a request is for.
@@ -77,21 +74,11 @@ pub enum Purpose {
     Watching,
 }
 
-/// What SCRAM-SHA-256 keeps of a password.
-#[derive(Clone)]
-pub struct Verifier {
-    salt: Vec<u8>,
-    salted_password: Vec<u8>,
-}
-
-/// No password matches it.
-static NO_VERIFIER: Verifier = Verifier { salt: Vec::new(), salted_password: Vec::new() };
-
 impl Access {
-    pub fn new(node: Node, administrator: Option<Verifier>) -> Self {
+    pub fn new(node: Node, administrator: Option<SaltedPassword>) -> Self {
         Self {
             node,
-            administrator,
+            administrator: administrator.map(|salted| (salted.clone(), salted.verifier())),
             turns: Turns::default(),
             proven: Mutex::default(),
             hashing: Semaphore::new(1),
@@ -109,7 +96,7 @@ impl Access {
             && (name == ADMINISTRATOR
                 || !self.node.known_catalog().has_ever_had_a_user()
                     && !self.catalog_for(purpose).await?.has_ever_had_a_user());
-        Ok(is_open.then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() }))
+        Ok(is_open.then(|| Caller { name: ADMINISTRATOR.into(), salt: Arc::default() }))
     }
 
     /// For an unknown user, one that no password matches.
@@ -135,11 +122,11 @@ impl Access {
     }
 
     fn verifier_in(&self, catalog: &Catalog, name: &str) -> Verifier {
-        let administrator = self.administrator.as_ref().unwrap_or(&NO_VERIFIER);
-        if name == ADMINISTRATOR {
-            return administrator.clone();
-        }
-        let decoy = administrator.decoy(name);
+        let decoy = match &self.administrator {
+            Some((_, verifier)) if name == ADMINISTRATOR => return verifier.clone(),
+            Some((salted, _)) => salted.decoy(name),
+            None => SaltedPassword::default().decoy(name),
+        };
         catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or(decoy)
     }
 
@@ -174,7 +161,7 @@ impl Access {
                 let _core = self.hashing.acquire().await.ok()?;
                 // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
                 tokio::task::block_in_place(|| verifier.matches(&password)).then_some(())?;
-                self.proven.lock().insert(name.clone(), quick_hash.clone());
+                self.proven.lock().insert(name.clone(), quick_hash);
             }
             Some(caller)
         };
@@ -232,12 +219,12 @@ impl Access {
 impl Caller {
     /// For one who has just shown the password that `verifier` was made from.
     pub fn new(name: &str, verifier: &Verifier) -> Self {
-        Self { name: name.into(), verifier: verifier.to_string().into() }
+        Self { name: name.into(), salt: Verifier::salt_in(&verifier.to_string()).into() }
     }
 
     /// This user, after setting the password that `verifier` was made from.
     pub fn with_verifier(&self, verifier: &str) -> Self {
-        Self { name: self.name.clone(), verifier: verifier.into() }
+        Self { name: self.name.clone(), salt: Verifier::salt_in(verifier).into() }
     }
 
     /// Whether this is the one user whose rights never end.
@@ -247,11 +234,12 @@ impl Caller {
 
     /// Whether the user has been dropped, or has a new password.
     pub fn is_gone_from(&self, catalog: &Catalog) -> bool {
-        !self.is_administrator() && catalog.user(&self.name).is_none_or(|user| user.verifier != *self.verifier)
+        !self.is_administrator()
+            && catalog.user(&self.name).is_none_or(|user| Verifier::salt_in(&user.verifier) != &*self.salt)
     }
 
     fn require(&self, catalog: &Catalog, need: &Need) -> Result<()> {
-        match catalog.user(&self.name).filter(|user| user.verifier == *self.verifier) {
+        match catalog.user(&self.name).filter(|user| Verifier::salt_in(&user.verifier) == &*self.salt) {
             _ if self.is_administrator() => Ok(()),
             Some(user) => catalog.check_need(user, need),
             None => {
@@ -297,85 +285,10 @@ impl Caller {
     }
 }
 
-impl Verifier {
-    const SCHEME: &str = "SCRAM-SHA-256";
-
-    pub fn new(password: &str) -> Self {
-        let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
-        Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
-    }
-
-    /// One that no password matches.
-    pub(crate) fn of_no_password() -> Self {
-        Self { salt: rand::random::<[u8; SALT_BYTES]>().into(), salted_password: rand::random::<[u8; 32]>().into() }
-    }
-
-    /// Whether libpq would hash `password` as it was typed, though it is normalised here. That is so if normalising
-    /// leaves nothing of it, or replaces a character that SASLprep does not allow.
-    pub fn is_ambiguous(password: &str) -> bool {
-        use stringprep::tables::{change_display_properties_or_deprecated, unassigned_code_point};
-        let is_barred = |letter| unassigned_code_point(letter) || change_display_properties_or_deprecated(letter);
-        stringprep::saslprep(password).is_ok_and(|normal| normal.is_empty() || password.contains(is_barred))
-    }
-
-    /// A key that only those who have this verifier know. Backups are sealed under it too.
-    pub fn sealing_key(&self) -> sql::SealingKey {
-        sql::SealingKey::new(&self.keyed_hash("key", "backup").try_into().expect("SHA-256 gives 32 bytes"))
-    }
-
-    pub fn parse(text: &str) -> Option<Self> {
-        let [Self::SCHEME, salt, salted] = text.trim().split('$').collect::<Vec<_>>()[..] else { return None };
-        Some(Self { salt: BASE64.decode(salt).ok()?, salted_password: BASE64.decode(salted).ok()? })
-    }
-
-    pub fn for_scram(self) -> Password {
-        Password::new(Some(self.salt), self.salted_password)
-    }
-
-    /// Differs from one verifier to the next, even for the same password.
-    fn quick_hash(&self, password: &str) -> Vec<u8> {
-        self.keyed_hash("password", password)
-    }
-
-    /// For a user who does not exist. Its salt is the same on every node and after a restart, as a real user's is.
-    fn decoy(&self, name: &str) -> Self {
-        let salt = self.keyed_hash("decoy", name)[..SALT_BYTES].to_vec();
-        Self { salt, salted_password: rand::random::<[u8; 32]>().into() }
-    }
-
-    /// One round of HMAC. `text` goes in as the salt, since a password is normalised first, which can take milliseconds.
-    fn keyed_hash(&self, purpose: &str, text: &str) -> Vec<u8> {
-        gen_salted_password(purpose, &[&self.salted_password, text.as_bytes()].concat(), 1)
-    }
-
-    fn matches(&self, password: &str) -> bool {
-        gen_salted_password(password, &self.salt, SCRAM_ITERATIONS).ct_eq(&self.salted_password).into()
-    }
-}
-
-impl fmt::Display for Verifier {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}${}${}", Self::SCHEME, BASE64.encode(&self.salt), BASE64.encode(&self.salted_password))
-    }
-}
-
 /// Flight's handshake answers with the same words as a bearer token, which is thus good on every node.
 fn parse_authorization(header: &[u8]) -> Option<(String, String)> {
     let (_scheme, token) = str::from_utf8(header).ok()?.split_once(' ')?;
     let words = base64::engine::general_purpose::STANDARD_NO_PAD.decode(token.trim().trim_end_matches('=')).ok()?;
     let (name, password) = str::from_utf8(&words).ok()?.split_once(':')?;
     Some((name.to_owned(), password.to_owned()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_password_is_normalised_only_for_the_slow_hash_which_waits_its_turn() {
-        let (ligature, letters) = ("\u{fb01}ne", "fine");
-        let verifier = Verifier::new(letters);
-        assert!(verifier.matches(ligature));
-        assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
-    }
 }

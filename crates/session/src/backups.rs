@@ -1,6 +1,6 @@
 //! The catalog's way into a backup, and its users' way back. Both need `ADMINISTER`.
 //!
-//! A user's verifier is enough to sign in with, so a backup holds it sealed under a key from the cluster's credentials.
+//! A user's verifier is enough to test guesses against, so a backup holds it sealed under a key from the cluster's credentials.
 //! A cluster with other credentials gets the user and its rights, but no password that works. One without credentials has no
 //! key, so its backups hold no verifier at all.
 
@@ -133,10 +133,12 @@ impl Frontend {
         users.retain(|user| user.name != ADMINISTRATOR);
         let mut locked_out = Vec::new();
         for user in &mut users {
-            user.verifier = self.unseal(&user.name, &user.verifier).unwrap_or_else(|| {
+            let saved = self.unseal(&user.name, &user.verifier).and_then(|text| Verifier::parse(&text));
+            let verifier = saved.unwrap_or_else(|| {
                 locked_out.extend(known.user(&user.name).is_none().then(|| user.name.clone()));
-                Verifier::of_no_password().to_string()
+                Verifier::of_no_password()
             });
+            user.verifier = verifier.to_string();
         }
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;

@@ -53,7 +53,12 @@ pub struct Frontend {
 
 impl Frontend {
     /// `administrator` is `None` if the node runs without credentials.
-    pub fn new(node: Node, administrator: Option<access::Verifier>, query_time: Duration, sql_runtime: Handle) -> Self {
+    pub fn new(
+        node: Node,
+        administrator: Option<access::SaltedPassword>,
+        query_time: Duration,
+        sql_runtime: Handle,
+    ) -> Self {
         let memory: Arc<dyn MemoryPool> = Arc::new(memory::Pool::new(node.clone()));
         sql::budget::share(memory.clone(), sql_runtime.metrics().num_workers());
         Self {

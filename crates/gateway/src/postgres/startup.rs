@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use node::Mark;
-use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
 use session::access::{Caller, Client, Purpose};
 use sql::{Error, Result, SqlState};
@@ -116,12 +115,11 @@ async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller
         return Err(violation(format!("the only way to give a password is {MECHANISM}")));
     }
     let (verifier, guest) = (access.verifier(name, Purpose::Data).await?, wire.guest());
-    let (caller, wrong) = (Caller::new(name, &verifier), |_| access.refuse(guest.as_ref(), name));
-    let (challenge, scram) =
-        ScramServerAuth::new().on_client_first_message(&first, verifier.for_scram()).map_err(wrong)?;
-    wire.put(Authentication::SASLContinue(challenge.into()));
+    let caller = Caller::new(name, &verifier);
+    let challenge = verifier.challenge(&first).ok_or_else(|| access.refuse(guest.as_ref(), name))?;
+    wire.put(Authentication::SASLContinue(challenge.message.clone().into()));
     let proof = password_message(wire).await?;
-    let check = async { scram.on_client_final_message(&proof).ok() };
+    let check = async { challenge.check(&proof) };
     let signature = access.check_password(guest.as_ref(), name, check).await?;
     wire.put(Authentication::SASLFinal(signature.into()));
     Ok(caller)

@@ -170,7 +170,10 @@ impl Catalog {
     pub(super) fn covers_exposed(&self, earlier: &Self) -> bool {
         let mut secrets = earlier.secrets.iter();
         let mut connectors = earlier.connectors.iter();
-        secrets.any(|(name, old)| is_replaced(old, self.secrets.get(name)) && self.keys.exposed(name, old).is_some())
+        let mut users = earlier.users.iter();
+        users.any(|(name, old)| is_replaced(old, self.users.get(name)) && old.has_salted_password())
+            || secrets
+                .any(|(name, old)| is_replaced(old, self.secrets.get(name)) && self.keys.exposed(name, old).is_some())
             || connectors.any(|(id, old)| is_replaced(old, self.connectors.get(id)) && self.keys.is_exposed(old))
     }
 }

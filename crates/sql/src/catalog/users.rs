@@ -17,7 +17,7 @@ use crate::{Error, Result, SqlState, UserAction, UserChange, quote_identifier};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
     pub name: String,
-    /// What a password is checked against. It means nothing to this crate.
+    /// What a password is checked against.
     pub verifier: String,
     pub rights: Rights,
     /// Whether it is an administrator who was not granted `WRITE` itself, and so loses that with `ADMINISTER`.
@@ -69,6 +69,11 @@ impl User {
     pub(crate) fn reads_only_by_grant(&self, relation: RelationId) -> bool {
         self.rights < Rights::Read
             && self.privileges.get(&relation).is_some_and(|held| held.contains(&Privilege::Select))
+    }
+
+    /// Whether its verifier is in the form of earlier releases, `scheme$salt$hash`, which is enough to sign in with.
+    pub fn has_salted_password(&self) -> bool {
+        self.verifier.split('$').count() == 3
     }
 
     pub fn owns(&self, id: RelationId) -> bool {
