@@ -1,5 +1,7 @@
 """A node takes ten wrong passwords a second for one name from one address, however they come."""
 
+# ruff: noqa: F811
+
 import base64
 import concurrent.futures
 import contextlib
