@@ -81,7 +81,11 @@ mod tests {
     use super::*;
 
     fn must_wait(turns: &Turns, client: &str, name: &str) -> bool {
-        turns.take(client.parse().unwrap(), name).now_or_never().map(Turn::was_right).is_none()
+        // The runtime would otherwise make a task that never yields wait for a free lock.
+        tokio::task::unconstrained(turns.take(client.parse().unwrap(), name))
+            .now_or_never()
+            .map(Turn::was_right)
+            .is_none()
     }
 
     #[tokio::test]
