@@ -133,11 +133,11 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         machine: arguments.machine.clone().or_else(host_of_container).unwrap_or_else(host_name),
         workers: arguments.workers.map_or_else(process::cores, usize::from),
         copies: arguments.copies,
+        sealing_keys: credentials.map(Credentials::sealing_keys).unwrap_or_default(),
         memory_bytes: arguments.memory.map(|memory| memory.bytes),
         producer_idle_time: Duration::from_secs(arguments.producer_idle_seconds.into()),
         listen_everywhere: arguments.listen_everywhere,
         tls: credentials.map(Credentials::for_peers),
-        sealing_keys: credentials.map(Credentials::sealing_keys).unwrap_or_default(),
     }
 }
 

@@ -81,6 +81,7 @@ pub struct Config {
     pub machine: String,
     pub workers: usize,
     pub copies: Option<u32>,
+    pub sealing_keys: Arc<sql::SealingKeys>,
     /// A bound on the whole process. By default it is all that the system lets the process have.
     pub memory_bytes: Option<u64>,
     /// After so long without a batch, only a producer's last is remembered.
@@ -89,7 +90,6 @@ pub struct Config {
     pub listen_everywhere: bool,
     /// With which nodes prove to each other that they belong.
     pub tls: Option<Tls>,
-    pub sealing_keys: Arc<sql::SealingKeys>,
 }
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.

@@ -159,11 +159,11 @@ impl World {
             machine: format!("m{}", self.machine_of(id).start),
             workers: self.shape.workers,
             copies: Some(self.shape.copies),
+            sealing_keys: Default::default(),
             memory_bytes: Some(MEMORY_BYTES),
             producer_idle_time: Duration::from_secs(7 * 24 * 3600),
             listen_everywhere: false,
             tls: None,
-            sealing_keys: Default::default(),
         };
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
