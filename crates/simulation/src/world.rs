@@ -159,6 +159,7 @@ impl World {
             machine: format!("m{}", self.machine_of(id).start),
             workers: self.shape.workers,
             copies: Some(self.shape.copies),
+            sealing_keys: Default::default(),
             memory_bytes: Some(MEMORY_BYTES),
             producer_idle_time: Duration::from_secs(7 * 24 * 3600),
             listen_everywhere: false,

@@ -119,8 +119,12 @@ pub struct Binder<'a> {
     zones: zoned::Zones,
     /// Whether anything has been bound otherwise than it would be in UTC.
     pub asked_for_zone: bool,
+    /// Why the definition may be restored, but not made anew.
+    pub objection: Option<Error>,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
+    /// Whether every plain view is a barrier.
+    pub has_barriers: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
@@ -164,7 +168,9 @@ impl<'a> Binder<'a> {
             asked_for_time: false,
             zones: zoned::Zones::default(),
             asked_for_zone: false,
+            objection: None,
             computes_unbuilt_views: session.is_some(),
+            has_barriers: false,
             drawn_constants: 0,
             moves_keys: false,
             effects: Effects::default(),
