@@ -1,28 +1,54 @@
-//! The clocks that the state machines are shown, and the waits that they derive from them.
+//! The clocks that the state machines are shown, and the waits by which health is judged, in multiples of one beat.
+//!
+//! These choose when a generation begins, and never what commits. So a wrong one costs time, and no answer.
 
 use std::time::Duration;
 
 use repr::Time;
 
-/// Once a member has had a tick open for this long, no read that begins is answered until that tick has committed or
-/// is discarded. So a read settles the outcome of any write in it.
-pub const OVERDUE_TICK: Duration = Duration::from_millis(1500);
 /// How often a state machine is given the chance to notice that time has passed.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
-/// How often neighbours in the tree repeat themselves. This is also what makes up for a lost message.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
-/// A neighbour that is silent for this long is probed. That costs one message, so it may be a false alarm.
-pub(crate) const SILENCE: Duration = Duration::from_millis(400);
 
-/// A node is taken for dead after this much silence, plus the recent lateness of living ones. It is probed for all but
-/// the first [`SILENCE`] of that. Large clusters put many nodes on a core.
+pub(crate) const fn beats(count: u32) -> Duration {
+    BEAT.saturating_mul(count)
+}
+
+/// How often neighbours in the tree repeat themselves. This is also what makes up for a lost message.
+pub(crate) const HEARTBEAT: Duration = beats(2);
+/// A neighbour that misses two heartbeats is probed. That costs one message, so it may be a false alarm.
+pub(crate) const SILENCE: Duration = beats(4);
+/// It is dead once it has also missed three probes. This is what a lost machine costs, and so what a slow one may.
+pub(crate) const MIN_SILENCE: Duration = beats(10);
+/// A pause or a sync that is this long is as long as the gap between streamed ticks, and so sets their pace.
+pub(crate) const SLOW: Duration = beats(2);
+/// So does this, since a tick makes about five round trips in sequence.
+pub(crate) const SLOW_ROUND_TRIP: Duration = SLOW.checked_div(5).unwrap();
+/// A tick is late once it has been open for this long. Input may wait for two, and then takes a second to show.
+pub(crate) const LATE: Duration = beats(4);
+/// Once a member has had a tick open for this long, no read that begins is answered until that tick has committed or
+/// is discarded. So a read settles the outcome of any write in it. No lost machine explains such a wait, as it is out by then.
+pub const OVERDUE_TICK: Duration = beats(15);
+/// With two syncs of this length, one for the tables and one for the log, every tick is overdue.
+pub(crate) const FAILING_SYNC: Duration = OVERDUE_TICK.checked_div(2).unwrap();
+/// A node that alone keeps a tick waiting for this long goes, whatever that costs. Writes can wait for two such in turn.
+pub(crate) const UNFINISHED: Duration = beats(60);
+/// A disk hangs if one sync takes this long. Its node has gone by then, unless it seems to be needed.
+pub(crate) const HUNG_SYNC: Duration = beats(100);
+/// How often a node publishes its figures while nothing is amiss, and how often the voters' clocks are read.
+pub(crate) const PERIOD: Duration = beats(5);
+/// Figures describe about this long: several ticks, and yet a single stall is soon forgotten.
+pub(crate) const WINDOW: Duration = beats(20);
+/// A cluster is calm once its ticks have been on time for this long, which spans the gaps in a spell of trouble.
+pub(crate) const CALM: Duration = beats(100);
+
+/// [`MIN_SILENCE`] among so many nodes, since large clusters put many on a core. The recent lateness of living ones is added.
 pub(crate) fn min_silence_of_dead(nodes: usize) -> Duration {
-    Duration::from_millis(1000 + 2 * nodes as u64)
+    MIN_SILENCE + BEAT * nodes as u32 / 50
 }
 
 /// The time within which a question to every member should be answered. It paces what is costly to repeat.
 pub(crate) fn time_limit(nodes: usize) -> Duration {
-    Duration::from_millis(1400 + 2 * nodes as u64)
+    SILENCE + min_silence_of_dead(nodes)
 }
 
 /// One reading of a node's clocks.

@@ -275,19 +275,24 @@ impl Control {
 
     /// Says how full this node is, so that it is given no shards that would not fit. Say so a few times a second.
     pub fn set_space(&self, memory: Space, disk: Space, stored_bytes: u64) {
-        *self.shell.meter.space.lock() = (memory, disk, stored_bytes);
         self.shell.set_disk(disk);
+        let mut figures = self.shell.figures.lock();
+        (figures.memory, figures.disk, figures.stored_bytes) = (memory, disk, stored_bytes);
     }
 
     /// The share of this node's cores that nobody has lately used, or 0 if that is not known.
     pub fn idle_percent(&self) -> u32 {
-        self.shell.meter.idle_percent.load(std::sync::atomic::Ordering::Relaxed)
+        self.shell.figures.lock().cores_idle_percent
     }
 
     /// Comes before the sync of a checkpoint's file, and is kept until after it. It waits only while the disk is very slow.
     pub async fn turn_to_sync(&self) -> impl Sized + use<'_> {
-        let meter = &self.shell.meter;
-        meter.spare_syncs.turn_for_snapshot(meter.typical_sync()).await
+        self.shell.disk.turn_for_snapshot().await
+    }
+
+    /// Runs `save`, which writes a tick's record of so many `bytes` and syncs it. The disk is judged by how long that takes.
+    pub fn time_sync<T>(&self, bytes: u64, save: impl FnOnce() -> T) -> T {
+        self.shell.disk.time(bytes, save)
     }
 
     /// Says which key hashes this node's disk has snapshots of. If it returns to the cluster, it is given those again.
@@ -297,7 +302,7 @@ impl Control {
 
     /// While this is set, the copies that this node has yet to fill go to other nodes, if any can take them.
     pub fn set_refuses_replicas(&self, refuses: bool) {
-        self.shell.meter.refuses_replicas.store(refuses, std::sync::atomic::Ordering::Relaxed);
+        self.shell.figures.lock().refuses_replicas = refuses;
     }
 
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An

@@ -14,7 +14,7 @@
 //! | `placement` | which node holds which shard |
 //! | `measurements` | what a node measures of itself, by which stragglers are found |
 //! | `backoff` | how long a node that keeps causing trouble is left alone |
-//! | `shell`, `meter` | the network, the log, the clocks and the operating system |
+//! | `shell`, `syncs`, `machine` | the network, the log, the clocks, the disk and the cores |
 //! | `simulation` | the state machines under seeded faults, in tests |
 
 mod backoff;
@@ -25,16 +25,16 @@ mod coordinator;
 mod direct_read;
 mod handle;
 mod ledger;
+mod machine;
 mod measurements;
 mod membership;
 mod message;
-mod meter;
 mod placement;
 mod retention;
 mod shell;
 #[cfg(test)]
 mod simulation;
-mod spare_syncs;
+mod syncs;
 mod tick;
 mod topology;
 mod transfers;
@@ -47,7 +47,7 @@ pub use clock::OVERDUE_TICK;
 pub use consensus::{Init, InitStage};
 pub use coordinator::STREAMING_TICK;
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
-pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
+pub use measurements::{Delay, Delays, Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{
     Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
     RoundCost, Trouble, Urgency, Vote,

@@ -1,39 +1,29 @@
 //! What a node measures of itself, so that a straggler can be told from the nodes that wait for it.
 //!
 //! Every member waits for the slowest, so all of them see equally late ticks. None of these figures rises by waiting
-//! for another node. Each covers about the last [`WINDOW`], and is taken on one node's clock alone.
+//! for another node. Each covers about the last two seconds, and is taken on one node's clock alone.
 
 use std::time::Duration;
 
 use exchange::Address;
 use serde::{Deserialize, Serialize};
 
-/// How often a node measures itself.
-pub(crate) const PERIOD: Duration = Duration::from_millis(500);
-/// Long enough to span several ticks, and short enough that a single stall is soon forgotten.
-pub(crate) const WINDOW: Duration = Duration::from_secs(2);
-/// A disk that takes longer than this to sync one block has as good as failed.
-pub(crate) const FAILING_SYNC_MS: u32 = 750;
+use crate::clock::{FAILING_SYNC, HUNG_SYNC, OVERDUE_TICK};
 
 /// A node's own figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurements {
     /// The share of the time in which the whole process stood still.
     pub paused_percent: u32,
-    /// The CPU time of all its threads, as a share of one core.
-    pub running_percent: u32,
-    /// Likewise, the time in which they were ready to run and had no core.
-    pub waiting_for_cores_percent: u32,
-    /// The share of the cores that it may use which other processes took. Its own threads also wait for each other.
+    /// The share of the cores that it may use which other processes took.
     pub cores_taken_percent: u32,
     /// The share of them that nobody used.
     pub cores_idle_percent: u32,
-    /// What it sends to other nodes, and fetches from them. The network's work on that may count as other processes'.
-    pub traffic_mb_per_s: u32,
-    /// For one block.
+    /// For a tick's record, finished or not, less the wait for the node's other syncs.
     pub sync_ms: u32,
-    /// To nodes on other machines.
+    /// To nodes on other machines. It is measured only while ticks are slow, or the node is left out.
     pub round_trip_ms: u32,
+    pub delays: Delays,
     pub memory: Space,
     pub disk: Space,
     /// The part of its memory that holds its shards, and would move with them.
@@ -43,8 +33,44 @@ pub struct Measurements {
 }
 
 impl Measurements {
+    /// One such sync is not enough, unless it has made a tick overdue by itself.
     pub(crate) fn has_failing_disk(&self) -> bool {
-        self.sync_ms > FAILING_SYNC_MS
+        self.sync() > FAILING_SYNC && self.delays.disk.get() >= OVERDUE_TICK
+    }
+
+    pub(crate) fn has_hung_disk(&self) -> bool {
+        self.sync() >= HUNG_SYNC
+    }
+
+    pub(crate) fn sync(&self) -> Duration {
+        Duration::from_millis(self.sync_ms.into())
+    }
+}
+
+/// The time that a node has lately cost the ticks, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delays {
+    pub pauses: Delay,
+    pub disk: Delay,
+    pub link: Delay,
+}
+
+/// A leaky bucket of milliseconds. Short delays add up in it only if they take over a sixth of the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay(pub u32);
+
+impl Delay {
+    /// It takes this many times as long to empty as to fill.
+    pub(crate) const LEAK: u32 = 5;
+
+    /// After some time has `elapsed`, which has had that `cost`. It is full at [`HUNG_SYNC`], so that any past is forgiven.
+    pub(crate) fn after(self, elapsed: Duration, cost: Duration) -> Self {
+        let level = (self.get() + cost).saturating_sub(elapsed.saturating_sub(cost) / Self::LEAK);
+        Self(level.min(HUNG_SYNC).as_millis() as u32)
+    }
+
+    pub(crate) fn get(self) -> Duration {
+        Duration::from_millis(self.0.into())
     }
 }
 
@@ -55,7 +81,7 @@ pub struct Space {
     pub spare_bytes: u64,
 }
 
-/// Why a node holds ticks up, with its own figure.
+/// Why a node holds ticks up, with its own figure. Topologies store this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Slowness {
     Pausing { percent: u32 },
@@ -89,6 +115,7 @@ pub enum Remedy {
     KeptForReplicas,
     KeptForSpace,
     KeptAmongMany,
+    KeptForCost,
 }
 
 /// As a sentence, without its full stop.
@@ -102,6 +129,7 @@ impl std::fmt::Display for Remedy {
             Self::KeptForReplicas => "It stays, because shards would be short of copies without it",
             Self::KeptForSpace => "It stays, because the others have no memory or disk for its shards",
             Self::KeptAmongMany => "It stays, because too many nodes are slow to do without them all",
+            Self::KeptForCost => "It stays, because going on without it would cost more",
         })
     }
 }

@@ -20,11 +20,11 @@ use tokio::sync::{mpsc, oneshot};
 use crate::clock::{BEAT, HEARTBEAT, Now};
 use crate::coordinator::{self, Coordinator, Settings, Turns};
 use crate::ledger::{Command, Ledger};
-use crate::membership::{self, Membership, Report};
+use crate::membership::{self, Membership, Report, Sample};
 use crate::message::{CallId, Message, ToCoordinator, ToMember};
-use crate::meter::Meter;
+use crate::syncs::Disk;
 use crate::transfers::{self, TRANSFER, Transfers};
-use crate::{Directive, Error, Outlook, Space};
+use crate::{Directive, Error, Measurements, Outlook, Space, machine};
 
 const MESSAGE: Notice<Message> = Notice::new("control");
 /// A call, unlike a notice, learns that a connection was refused. The answer comes as a message.
@@ -38,7 +38,9 @@ type Proposal = (Command, Pin<Box<dyn Future<Output = Result<Option<u64>, consen
 
 pub(crate) struct Shell {
     pub log: Log<Ledger>,
-    pub meter: Arc<Meter>,
+    pub disk: Arc<Disk>,
+    /// What the node has said of itself, and its cores as they were last read.
+    pub figures: Mutex<Measurements>,
     pub network: Network,
     transfers: Transfers,
     runtime: Handle,
@@ -103,7 +105,8 @@ impl Shell {
         let transfers = Transfers::default();
         let shell = Arc::new(Self {
             log,
-            meter: Arc::default(),
+            disk: Arc::default(),
+            figures: Mutex::default(),
             network,
             transfers,
             runtime,
@@ -130,7 +133,7 @@ impl Shell {
     /// Keeps time, tests the disk through the file `scratch`, and runs a coordinator whenever this node leads the log. It never returns.
     pub async fn run(self: Arc<Self>, settings: Settings, scratch: PathBuf) {
         self.start_measuring();
-        tokio::join!(self.beat(), self.follow_log(settings), self.meter.test_disk(scratch));
+        tokio::join!(self.beat(), self.follow_log(settings), self.disk.test(&scratch));
     }
 
     pub fn stop(&self) {
@@ -230,16 +233,25 @@ impl Shell {
     /// The thread ends when the node stops.
     fn start_measuring(self: &Arc<Self>) {
         let shell = Arc::downgrade(self);
-        let report = move |measurements| {
-            let Some(shell) = shell.upgrade() else { return false };
-            let mut state = shell.state.lock();
-            shell.handle(&mut state, Event::Member(membership::Event::Measured(measurements)));
-            state.directives.is_some()
+        let measure = async move {
+            let mut machine = machine::Machine::default();
+            loop {
+                let paused = machine.sleep().await;
+                let Some(shell) = shell.upgrade() else { return };
+                let figures = {
+                    let mut figures = shell.figures.lock();
+                    (figures.cores_taken_percent, figures.cores_idle_percent) = machine.taken_and_idle_percent();
+                    Measurements { sync_ms: shell.disk.sync_takes().as_millis() as u32, ..*figures }
+                };
+                let sample = Sample { figures, paused, syncing_for: shell.disk.syncing_for() };
+                let mut state = shell.state.lock();
+                shell.handle(&mut state, Event::Member(membership::Event::Measured(sample)));
+                if state.directives.is_none() {
+                    return;
+                }
+            }
         };
-        let (meter, network) = (self.meter.clone(), self.network.clone());
-        let thread = std::thread::Builder::new().name("meter".into());
-        if let Err(error) = host::spawn_thread(thread, async move { meter.run(|| network.moved_bytes(), report).await })
-        {
+        if let Err(error) = host::spawn_thread(std::thread::Builder::new().name("gauges".into()), measure) {
             tracing::warn!(%error, "this node can't measure itself, so it won't be shed if it is slow");
         }
     }
@@ -274,9 +286,7 @@ impl Shell {
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
         let turns = self.turns.lock().clone();
         let settings = Settings { expect: self.log.status().borrow().founders, ..settings };
-        let disk_failed_at = self.state.lock().membership.disk_failed_at;
-        let coordinator =
-            Coordinator::new(settings, ledger.clone(), turns, predecessor_silence).after_failing_disk(disk_failed_at);
+        let coordinator = Coordinator::new(settings, ledger.clone(), turns, predecessor_silence);
         self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));
         self.tell_coordinator(term, coordinator::Event::Beat);
@@ -344,7 +354,7 @@ impl Shell {
                 }
             }
             membership::Action::Direct(directive) => {
-                self.meter.spare_syncs.follow(&directive);
+                self.disk.follow(&directive);
                 if state.directives.take_if(|directives| directives.try_send(directive).is_err()).is_some() {
                     tracing::warn!("this node no longer follows its directives, so it takes no more part");
                 }

@@ -201,6 +201,8 @@ pub struct Vote {
     pub cost: RoundCost,
     /// The generation's latest tick whose views may have changed after some worker had finished with them.
     pub last_reopened: Time,
+    /// Whether some view is catching up.
+    pub are_views_behind: bool,
 }
 
 impl Vote {
@@ -220,6 +222,7 @@ impl Vote {
         self.pressure.spare_disk_bytes = self.pressure.spare_disk_bytes.min(other.pressure.spare_disk_bytes);
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
+        self.are_views_behind |= other.are_views_behind;
         self.waited_ms = self.waited_ms.max(other.waited_ms);
         self.cost.merge(other.cost);
         self.last_reopened = self.last_reopened.max(other.last_reopened);

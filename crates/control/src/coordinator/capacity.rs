@@ -167,7 +167,7 @@ impl Coordinator {
     /// A new coordinator has only the answers to its probes.
     fn measured(&self, now: Duration, member: &Member) -> Option<Measurements> {
         let answered = || Some(self.roster.answer(&member.address)?.measurements);
-        self.stragglers.recent_measurements(now, &member.address).or_else(answered)
+        self.roster.measurements(now, &member.address).or_else(answered)
     }
 }
 

@@ -93,7 +93,7 @@ impl Coordinator {
 
         let mut draft = self.draft_members(members, absent);
         let is_absent = |shed: &&Shed| draft.absent.contains(&shed.member);
-        draft.shed = old.shed.iter().chain(self.stragglers.to_shed()).filter(is_absent).cloned().collect();
+        draft.shed = old.shed.iter().chain(&self.to_shed).filter(is_absent).cloned().collect();
         // A node that is forgotten may only be paused, or have restarted and be waiting to join.
         let last_heard =
             forgotten.into_iter().map(|it| self.roster.answer(&it.address).map_or(it, |last| &last.member));
@@ -131,7 +131,7 @@ impl Coordinator {
     pub(super) fn to_pass_over(&self, now: Duration, topology: &Topology) -> Option<BTreeSet<Address>> {
         let passed_over = &*self.ledger.passed_over;
         let refuses = |address: &&Address| {
-            let measured = self.stragglers.recent_measurements(now, address);
+            let measured = self.roster.measurements(now, address);
             measured.map_or(passed_over.contains(address), |it| it.refuses_replicas)
         };
         let refusing =

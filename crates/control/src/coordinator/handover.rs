@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use exchange::Address;
 
+use super::health::Health;
 use super::review::Concerns;
-use super::roster::Health;
 use super::stall::has_hung;
 use super::turns::Successor;
 use super::{Action, Coordinator};
@@ -72,7 +72,7 @@ impl Coordinator {
     }
 
     pub(super) fn has_failing_disk(&self) -> bool {
-        self.roster.answer(&self.settings.address).is_some_and(|status| status.measurements.has_failing_disk())
+        self.roster.answer(&self.settings.address).is_some_and(|status| self.roster.has_worse_disk(status))
     }
 
     fn living_voters(&self, awake: Duration) -> impl Iterator<Item = &Status> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use exchange::Address;
 use repr::Generation;
 
-use super::roster::{Health, Roster};
+use super::health::{Health, Roster};
 use crate::message::Cut;
 use crate::{Incarnation, Member, NodeId, Topology};
 

@@ -3,19 +3,19 @@
 //! It starts a generation of its own before it opens any tick, and tells members only what the log has confirmed. So
 //! a deposed coordinator can neither commit nor answer a read, and all that it knew and did not log can be lost.
 
+mod calm;
 mod capacity;
 mod clocks;
 mod connected;
 mod draft;
 mod handover;
+mod health;
 mod links;
 mod pace;
 mod prepare;
 mod review;
-mod roster;
 mod run;
 mod stall;
-mod stragglers;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,21 +26,19 @@ use consensus::{Node, Standing};
 use exchange::Address;
 use repr::Generation;
 
-use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE, WINDOW};
 use crate::ledger::{Command, Ledger};
 use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
-use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
+use crate::{Member, NodeId, Remedy, Shed, Topology, Trouble, tree};
+use calm::Calm;
 use clocks::Clocks;
 use draft::Moves;
+use health::{Offence, Roster, Situation};
 pub use pace::STREAMING_TICK;
 use review::Concerns;
-use roster::{Offence, Roster};
 use run::Run;
-use stragglers::{Progress, Stragglers};
 pub(crate) use turns::Turns;
 
-/// How often the voters' clocks are read.
-const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
 const BURST: Duration = Duration::from_millis(10);
 
@@ -98,7 +96,8 @@ pub(crate) struct Coordinator {
     clocks: Clocks,
     phase: Phase,
     concerns: Concerns,
-    stragglers: Stragglers,
+    to_shed: Vec<Shed>,
+    calm: Calm,
     moves: Moves,
     /// Nodes that have been asked to leave, since the last generation was drafted.
     drains: BTreeSet<Address>,
@@ -138,7 +137,8 @@ impl Coordinator {
             clocks: Clocks::default(),
             phase: Phase::Gathering,
             concerns,
-            stragglers: Stragglers::default(),
+            to_shed: Vec::new(),
+            calm: Calm::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
@@ -151,22 +151,19 @@ impl Coordinator {
         }
     }
 
-    /// For a node whose own disk was last failing at that `uptime`.
-    pub fn after_failing_disk(mut self, uptime: Option<Duration>) -> Self {
-        self.stragglers.own_disk_failed_at = uptime;
-        self
-    }
-
     pub fn on(&mut self, now: Now, event: Event) -> Vec<Action> {
         let awake = self.awake.advance(now);
         let mut out = Vec::new();
         let mut heartbeat = false;
+        if let Phase::Running(run) = &mut self.phase {
+            run.note_lateness(awake, now.uptime);
+        }
         match event {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 let last_beat = self.last_beat.replace(now.uptime).unwrap_or(now.uptime);
                 self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
-                self.watch_stragglers(now, awake);
+                self.watch_stragglers(awake);
                 self.review(awake, &mut out);
                 self.watch(awake, &mut out);
             }
@@ -178,7 +175,7 @@ impl Coordinator {
                 self.review_soon(&mut out);
             }
             Event::Voters(voters) => self.clocks.set_voters(now, voters),
-            Event::Decided(ledger) => self.decided(now, awake, ledger, &mut out),
+            Event::Decided(ledger) => self.decided(awake, ledger, &mut out),
             Event::Confirmed(generation) => {
                 if let Some(run) = self.run_in(generation) {
                     run.confirmed(now.uptime);
@@ -188,7 +185,6 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             if let Some(took) = run.became_ready(awake) {
                 self.moves.recovered(awake, took);
-                self.stragglers.committed(now.uptime, Duration::ZERO, run.leeway());
             }
             run.advance(awake, now.uptime, &self.ledger, || self.clocks.median(now), &mut out);
             run.send(awake, heartbeat, &mut out);
@@ -217,29 +213,26 @@ impl Coordinator {
         }
     }
 
-    fn watch_stragglers(&mut self, now: Now, awake: Duration) {
+    fn watch_stragglers(&mut self, now: Duration) {
         let Some(topology) = &self.ledger.topology else { return };
-        let progress = match &self.phase {
-            Phase::Running(_) if self.concerns.stall.lacks_data() => Progress::Blocked,
-            Phase::Running(run) if run.is_ready() => Progress::Ticking,
-            Phase::Running(_) => Progress::Recovering,
-            Phase::Gathering | Phase::Beginning => Progress::Blocked,
-        };
-        self.stragglers.watch(awake, now.uptime, topology, progress);
-        if let Phase::Running(run) = &mut self.phase {
-            run.report_stragglers(self.stragglers.reported());
-            run.set_slow_disk(self.stragglers.is_any_disk_failing);
-        }
+        self.roster.follow_probations(now, topology);
+        let Phase::Running(run) = &mut self.phase else { return };
+        let stood_still = run.awaited().filter(|_| run.is_ready()).map_or(Duration::ZERO, |it| now - it.since);
+        let situation = Situation { now, topology, are_ticks_late: run.was_late_within(now, WINDOW), stood_still };
+        let stragglers;
+        (self.to_shed, stragglers) = health::judge(&self.roster, &situation);
+        run.report_stragglers(&stragglers);
+        run.set_slow_disk(self.roster.measured_members(now, topology).iter().flatten().any(|it| it.has_failing_disk()));
     }
 
     fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
-        if self.read_clocks.due(awake, CLOCK_PERIOD) {
+        if self.read_clocks.due(awake, PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
-            run.wants_checkpoint =
-                !self.stragglers.defers_plans(awake) && self.moves.wants_checkpoint(awake, &topology);
+            let is_calm = self.calm.objection(awake, run, Default::default()).is_none();
+            run.wants_checkpoint = is_calm && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
@@ -279,7 +272,7 @@ impl Coordinator {
                 for (node, measurements) in
                     measured.into_iter().filter(|(node, _)| node.index() < topology.members.len())
                 {
-                    self.stragglers.hear(awake, topology.member(node), measurements);
+                    self.roster.hear(awake, &topology.member(node).address, measurements);
                 }
             }
             ToCoordinator::Hello(member) => {
@@ -289,9 +282,6 @@ impl Coordinator {
             ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
                 let address = status.member.address.clone();
-                if self.ledger.topology.as_ref().is_some_and(|topology| topology.shed_at(&address).is_some()) {
-                    self.stragglers.hear(awake, &status.member, status.measurements);
-                }
                 if matches!(self.phase, Phase::Gathering) {
                     self.concerns.links.inherit(awake, &status.cuts);
                 }
@@ -354,26 +344,26 @@ impl Coordinator {
         }
     }
 
-    fn decided(&mut self, now: Now, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
+    fn decided(&mut self, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
         let last = std::mem::replace(&mut self.ledger, ledger);
         let Some(topology) = self.ledger.topology.clone() else { return };
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
-                if let Some(latency) = run.decided(awake, &self.ledger) {
-                    self.stragglers.committed(now.uptime, latency, run.leeway());
+                if run.decided(awake, &self.ledger) {
                     self.concerns.committed(&topology);
                     self.cut_off = None;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
                     run.wants_checkpoint = false;
                     self.moves.checkpoint_saved(awake);
+                    self.calm.checkpoint_saved(awake);
                 }
             }
             return;
         }
         self.roster.begin(awake, &topology);
         self.concerns.begin(awake);
-        self.stragglers.begin(awake, &topology);
+        self.to_shed.clear();
         self.moves.begin(last.topology.as_deref(), &topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
@@ -414,7 +404,10 @@ impl Coordinator {
             notice.shed = true;
         } else if let Some(reason) = self.objection_to_join(awake, &member.address) {
             notice.reason = reason;
+        } else if let Some(reason) = self.objection_to_plans(awake).filter(|_| excluded && because.is_empty()) {
+            notice.reason = format!("this node will join shortly, but not while {reason}");
         } else if excluded {
+            let because = if because.is_empty() { "it has only just arrived" } else { &because };
             notice.reason = format!("this node is left out for now, because {because}");
         } else if matches!(self.phase, Phase::Running(_)) {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);

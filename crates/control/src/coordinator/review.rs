@@ -11,14 +11,16 @@ use std::time::Duration;
 use exchange::Address;
 use repr::HashRange;
 
+use super::calm;
 use super::connected::{self, AtStake, Nodes};
+use super::health::{GOOD_STANDING, Health, Offence};
 use super::links::Links;
-use super::roster::{GOOD_STANDING, Health, Offence};
 use super::stall::{Stall, has_hung};
 use super::{Action, Coordinator, Phase};
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
-use crate::topology::can_save;
+use crate::placement;
+use crate::topology::{can_save, machines};
 use crate::{Incarnation, Member, NodeId, Shard, Topology};
 
 /// When most nodes have just started, the others get this long after the last arrival before they are evicted.
@@ -142,7 +144,16 @@ impl Coordinator {
         let sets_aside = !self.roster.views_to_set_aside().is_subset(&topology.set_aside);
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
-        if !failed && !self.has_plans(now, topology, &members) {
+        let is_joining = members != topology.members;
+        let is_filled = || placement::filled_and_filling(topology).0 > 0;
+        let objection = self.objection_to_plans(now);
+        self.calm.count(
+            now,
+            is_joining || topology.shards_moving() > 0,
+            objection.is_some() && (is_joining || is_filled()),
+        );
+        let is_planned = !failed && !self.is_repair(now, topology, &members);
+        if !failed && !(self.has_plans(now, topology, &members) && (objection.is_none() || !is_planned)) {
             self.concerns.wanted_since = None;
             return Ok(None);
         }
@@ -194,6 +205,9 @@ impl Coordinator {
         if retry && members == topology.members {
             self.concerns.retried(now);
         }
+        if is_planned {
+            self.calm.count(now, false, false);
+        }
         Ok(Some(self.draft_next(now, topology, members, failed)))
     }
 
@@ -218,11 +232,30 @@ impl Coordinator {
             .any(|it| !(includes(members, it) || (has_drained(topology, &it.address) && is_sound(it))))
     }
 
+    /// Why a join or a move should wait, as a clause.
+    pub(super) fn objection_to_plans(&self, now: Duration) -> Option<&'static str> {
+        let Phase::Running(run) = &self.phase else { return None };
+        self.calm.objection(now, run, self.ledger.checkpoints)
+    }
+
+    /// Whether a generation of `members` would restore copies or service, or answer an operator who waits.
+    fn is_repair(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
+        let is_short = |shard: &&Shard| topology.is_short_of_copies(shard);
+        let restores = |node: &Member| {
+            machines(&topology.members) < topology.copies as usize
+                || topology.shards.iter().filter(is_short).any(|shard| shard.former.contains(&node.address))
+        };
+        !matches!(&self.phase, Phase::Running(run) if run.has_committed())
+            || !self.drains.is_empty()
+            || members.iter().filter(|it| !self.roster.is_member(it)).any(restores)
+            || self.to_pass_over(now, topology).is_some()
+    }
+
     /// Whether there is a change to make that no failure forces.
     fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
         // An operator waits for the answer to a drain.
-        let must_wait = self.stragglers.defers_plans(now) && self.drains.is_empty();
-        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed()) && !must_wait;
+        let may_end = |run| !calm::is_young(now, run) || !self.drains.is_empty();
+        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed() && may_end(run));
         if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             // A disk that hangs never says that it lacks data.
@@ -249,7 +282,11 @@ impl Coordinator {
 
     /// The nodes that are present, `eligible` and welcome, and those others that the cluster can't do without.
     fn choose_among(&self, now: Duration, topology: &Topology, eligible: impl Fn(&Status) -> bool) -> Vec<&Status> {
-        let is_kept_out = |it: &Status| self.roster.is_banned(now, it) || self.stragglers.keeps_out(&it.member);
+        let is_kept_out = |it: &Status| {
+            self.roster.is_banned(now, it)
+                || self.roster.is_on_probation(now, topology, &it.member)
+                || self.to_shed.iter().any(|shed| shed.member == it.member)
+        };
         let is_welcome = |it: &&Status| eligible(it) && !is_kept_out(it) && !self.has_left(topology, &it.member);
         let (mut welcome, mut unwelcome): (Vec<_>, Vec<_>) = self.roster.present(now).partition(is_welcome);
         // A cluster that has stopped for lack of memory takes whatever it can get.

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use repr::{Parity, Time};
 
 use super::Action;
-use super::pace::Pace;
-use crate::clock::{Every, HEARTBEAT, OVERDUE_TICK};
+use super::pace::{self, Pace};
+use crate::clock::{Every, HEARTBEAT, LATE, OVERDUE_TICK, WINDOW};
 use crate::ledger::{Command, Ledger, ReplicaReport};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
@@ -38,6 +38,10 @@ pub(super) struct Run {
     committed_opened_at: Option<Duration>,
     /// The latest ticks, each with the uptime at its opening. Unlike `opened_at`, that counts this process's pauses.
     latest_ticks: VecDeque<(Time, Duration)>,
+    /// When a tick was last seen to be late, unless the cluster has been idle since.
+    late_at: Option<Duration>,
+    /// As of the last commit.
+    updates: u64,
     proposing: bool,
     broadcasts: Vec<BroadcastCommand>,
     /// For each member, the number of its next order.
@@ -73,6 +77,8 @@ impl Run {
             opened_at: VecDeque::new(),
             committed_opened_at: None,
             latest_ticks: VecDeque::new(),
+            late_at: None,
+            updates: 0,
             proposing: false,
             broadcasts: Vec::new(),
             broadcasts_taken: vec![0; topology.members.len()],
@@ -90,9 +96,24 @@ impl Run {
         &self.feed.topology
     }
 
-    /// See [`Pace::leeway`].
-    pub fn leeway(&self) -> Duration {
-        self.pace.leeway(self.workers)
+    pub fn age(&self, now: Duration) -> Duration {
+        now - self.began
+    }
+
+    /// Call this before any event, since that may be the commit of a tick that this process has held up by a pause.
+    pub fn note_lateness(&mut self, now: Duration, uptime: Duration) {
+        let oldest = self.latest_ticks.iter().find(|(time, _)| *time > self.feed.known().committed);
+        if oldest.is_some_and(|(_, opened)| uptime >= *opened + LATE + pace::leeway(self.workers)) {
+            self.late_at = Some(now);
+        }
+    }
+
+    pub fn was_late_within(&self, now: Duration, span: Duration) -> bool {
+        self.late_at.is_some_and(|at| now < at + span)
+    }
+
+    pub fn are_views_behind(&self) -> bool {
+        self.tally.vote.are_views_behind
     }
 
     pub fn has_committed(&self) -> bool {
@@ -197,13 +218,17 @@ impl Run {
         self.feed.known().committed.max(awaited.unwrap_or(Time::MIN))
     }
 
-    /// If ticks have committed, says how long ago the newest of them was opened.
-    pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> Option<Duration> {
+    /// Says whether ticks have committed.
+    pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> bool {
         self.proposing = false;
         self.feed.topology = ledger.topology.clone().unwrap_or_else(|| self.topology().clone());
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
         let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
-        let first = opened.first()?;
+        let Some(first) = opened.first() else { return false };
+        // Ticks that are on time and have had nothing to carry for a while leave no backlog for a new generation to add to.
+        if std::mem::replace(&mut self.updates, self.tally.vote.updates) == self.updates {
+            self.late_at.take_if(|at| now >= *at + WINDOW);
+        }
         self.pace.committed(now, now - *first, self.tally.vote.updates);
         self.committed_opened_at = opened.last().copied();
         let (time, since, holds) = (ledger.committed, ledger.retention.since(), ledger.holds.clone());
@@ -222,7 +247,7 @@ impl Run {
             catalog_version: ledger.catalog.version,
             catalog: None,
         });
-        self.committed_opened_at.map(|opened| now - opened)
+        true
     }
 
     /// Proposes, opens and confirms whatever is due.

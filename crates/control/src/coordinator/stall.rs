@@ -3,7 +3,7 @@
 //! The tree says only that somebody is late. Once a step is overdue, every member is asked how far it is. If a minority
 //! is behind the rest for long, or again and again, it is at fault. Failing that, the work may just be large, and the
 //! generation is started afresh only after a much longer wait, which doubles each time. The wait is short if a few
-//! disks hang, since that is no matter of work. Nodes that finish each step, but slowly, are for [`super::stragglers`].
+//! disks hang, since that is no matter of work. Nodes that finish each step, but slowly, are for [`super::health`].
 //!
 //! The ends of a cut link are behind too, and that takes over 6 s to be reported. So a node's time counts from the roll call
 //! that finds it behind. Only if it shows that it reaches every member does it count from the tick's opening.
@@ -15,10 +15,10 @@ use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
 use super::Action;
+use super::health::{Offence, Roster};
 use super::links::MAX_FULL_SURVEY;
-use super::roster::{Offence, Roster};
 use super::run::Awaited;
-use crate::clock::Every;
+use crate::clock::{Every, HUNG_SYNC};
 use crate::message::Status;
 use crate::{NodeId, Topology};
 
@@ -33,8 +33,6 @@ fn limits(recovering: bool) -> Limits {
 }
 
 const OVERDUE: Duration = Duration::from_millis(1500);
-/// A disk hangs if one sync takes this long. Its node has been evicted by then, unless it seems to be needed.
-const HUNG_SYNC: Duration = Duration::from_secs(10);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 /// A node that keeps nobody waiting for this long is cleared of all blame.
@@ -214,7 +212,7 @@ fn laggards(time: Time, topology: &Topology, roster: &Roster) -> Vec<Address> {
 }
 
 pub(super) fn has_hung(status: &Status) -> bool {
-    Duration::from_millis(status.measurements.sync_ms.into()) >= HUNG_SYNC
+    status.measurements.has_hung_disk()
 }
 
 /// Whether some members, but at most half, say that a sync has taken this `long`.

@@ -5,6 +5,7 @@
 //! is answered within [`CALL_LIMIT`].
 
 mod calls;
+mod gauges;
 mod part;
 mod round_trips;
 
@@ -16,14 +17,15 @@ use bytes::Bytes;
 use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
-use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SLOW, WINDOW, time_limit};
 use crate::message::{CallId, CatalogAt, Cut, Down, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
-    Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote,
-    Witnessed,
+    Catalog, Directive, Error, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote, Witnessed,
 };
 pub(crate) use calls::Call;
 use calls::Calls;
+use gauges::Gauges;
+pub(crate) use gauges::Sample;
 use part::Part;
 use round_trips::RoundTrips;
 
@@ -37,8 +39,7 @@ pub(crate) enum Event {
     Beat,
     Message(ToMember),
     Wake(Urgency),
-    /// Without the round trip, which is measured here.
-    Measured(Measurements),
+    Measured(Sample),
     Call(CallId, Call),
     /// See [`Status::blamed_views`].
     Blame(Vec<u64>),
@@ -89,9 +90,10 @@ pub(crate) struct Membership {
     committed_at: Option<Duration>,
     /// How urgent the input is that no tick has taken, if there is any. It carries over into the next generation.
     input: Option<Urgency>,
-    measurements: Measurements,
-    /// The uptime at which those last showed a failing disk.
-    pub disk_failed_at: Option<Duration>,
+    gauges: Gauges,
+    /// The uptimes at the last beat, and when a tick was last seen to be slow.
+    beat_at: Duration,
+    slow_at: Option<Duration>,
     round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
@@ -120,8 +122,9 @@ impl Membership {
             catalog: Catalog::default(),
             committed_at: None,
             input: None,
-            measurements: Measurements::default(),
-            disk_failed_at: None,
+            gauges: Gauges::default(),
+            beat_at: Duration::ZERO,
+            slow_at: None,
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
@@ -144,7 +147,7 @@ impl Membership {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 self.beat(now, awake, &mut out);
-                out.extend(heartbeat.then(|| self.measure_distance(now)).flatten());
+                out.extend(self.measure_distance(now, awake, heartbeat));
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake(urgency) if self.input >= Some(urgency) => return out,
@@ -155,12 +158,10 @@ impl Membership {
                 self.prepared = self.preparing;
                 out.extend(self.part.is_none().then(|| Action::Hello(self.me.clone())));
             }
-            Event::Measured(measurements) => {
-                if measurements.has_failing_disk() {
-                    self.disk_failed_at = Some(now.uptime);
+            Event::Measured(sample) => {
+                if self.gauges.take(now.uptime, sample, self.round_trips.typical()) {
+                    self.part.iter_mut().for_each(|part| part.take_measurements(self.gauges.latest));
                 }
-                self.measurements = Measurements { round_trip_ms: self.round_trips.typical_ms(), ..measurements };
-                self.part.iter_mut().for_each(|part| part.take_measurements(self.measurements));
             }
             Event::Call(id, call) => {
                 self.calls.add(now.uptime + CALL_LIMIT, id, call, self.topology.as_deref(), &mut out)
@@ -204,18 +205,28 @@ impl Membership {
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
             lacks_memory: notice.is_some_and(|notice| notice.lacks_memory),
             stragglers: self.part.as_ref().map(|part| part.stragglers().to_vec()).unwrap_or_default(),
-            measurements: self.measurements,
+            measurements: self.gauges.latest,
         }
     }
 
     /// A cold start may be decided before the first measurements are in, and needs this one.
     pub fn set_disk(&mut self, disk: Space) {
-        self.measurements.disk = disk;
+        self.gauges.latest.disk = disk;
     }
 
-    fn measure_distance(&mut self, now: Now) -> Option<Action> {
-        let peer = self.round_trips.next_peer(&self.me, self.topology.as_ref()?)?;
-        Some(self.ping(now, peer))
+    /// A cluster whose ticks are quick sends no pings.
+    fn measure_distance(&mut self, now: Now, awake: Duration, heartbeat: bool) -> Option<Action> {
+        let last_beat = std::mem::replace(&mut self.beat_at, now.uptime);
+        self.round_trips.ran_late(now.uptime.saturating_sub(last_beat + BEAT));
+        if self.part.as_ref().is_none_or(|part| part.tick_age(awake) >= SLOW) {
+            self.slow_at = Some(now.uptime);
+        }
+        if self.slow_at.is_none_or(|at| now.uptime >= at + WINDOW) {
+            self.round_trips = RoundTrips::default();
+            return None;
+        }
+        let peer = self.round_trips.next_peer(&self.me, self.topology.as_ref().filter(|_| heartbeat)?)?;
+        Some(self.ping(now, &peer))
     }
 
     fn ping(&self, now: Now, peer: &Address) -> Action {
@@ -253,7 +264,7 @@ impl Membership {
             witnessed: self.witnessed,
             entered: self.topology.as_ref().map(|topology| topology.generation),
             voted: self.part.as_ref().and_then(Part::voted),
-            measurements: self.measurements,
+            measurements: self.gauges.latest,
             capacity_bytes: self.capacity_bytes,
             held: if self.is_ready(now) { HashRanges::empty() } else { self.held.clone() },
             reached: self.reached.keys().cloned().collect(),
@@ -299,7 +310,7 @@ impl Membership {
                 out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone(), sent })));
             }
             ToMember::Pong { from, sent } => {
-                self.round_trips.observe(now.uptime.saturating_sub(sent));
+                self.round_trips.observe(&from, now.uptime.saturating_sub(sent));
                 let asked = self.notice.as_ref().is_some_and(|(_, notice)| notice.must_reach.contains(&from));
                 if asked {
                     self.reached.insert(from, now.uptime);
@@ -385,6 +396,10 @@ impl Membership {
         self.witnessed = Witnessed { generation: topology.generation, time: topology.start };
         (self.committed_at, self.notice) = (None, None);
         self.reached.clear();
+        // What it did while it was left out has cost the ticks nothing.
+        if self.part.is_none() {
+            self.gauges.latest.delays = Default::default();
+        }
         self.catalog = topology.catalog.clone();
         self.part = Some(Part::new(topology.clone(), me, awake));
         self.topology = Some(topology.clone());

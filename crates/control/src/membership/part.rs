@@ -28,6 +28,8 @@ pub(super) struct Part {
     children: Children,
     entered: Duration,
     parent_heard: Duration,
+    /// When each open tick came.
+    opened_at: VecDeque<Duration>,
     /// As the node says. See [`Part::voted`] for what the others are told.
     voted: Option<Time>,
     vote: Vote,
@@ -58,6 +60,7 @@ impl Part {
             feed: Feed::new(topology),
             entered: now,
             parent_heard: now,
+            opened_at: VecDeque::new(),
             voted: None,
             vote: Vote::default(),
             struck: None,
@@ -84,6 +87,11 @@ impl Part {
 
     pub fn age(&self, now: Duration) -> Duration {
         now - self.entered
+    }
+
+    /// For how long the oldest tick has been open here.
+    pub fn tick_age(&self, now: Duration) -> Duration {
+        self.opened_at.front().map_or(Duration::ZERO, |at| now - *at)
     }
 
     pub fn broadcasts_are_full(&self) -> bool {
@@ -220,10 +228,12 @@ impl Part {
         }
         out.push(Action::Direct(Directive::Open(tick.open.clone(), attachment)));
         self.feed.ticks.push_back(tick);
+        self.opened_at.push_back(now);
     }
 
     fn commit(&mut self, commit: Commit, committed: &mut Catalog, calls: &mut Calls, out: &mut Vec<Action>) {
         while let Some(tick) = self.feed.ticks.pop_front_if(|tick| tick.open.time <= commit.time) {
+            self.opened_at.pop_front();
             // A commit that is only implied by a later one must not run ahead to that one's `since`.
             let last_since = self.feed.commit.as_ref().map_or(self.topology().since, |last| last.since);
             let since = if tick.open.time == commit.time { commit.since } else { last_since };

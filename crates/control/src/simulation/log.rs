@@ -210,8 +210,7 @@ impl World {
         let stamp = repr::Stamp(self.log.term);
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0, stamp };
         if let Some(process) = &mut self.hosts[host].process {
-            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800))
-                .after_failing_disk(process.membership.disk_failed_at);
+            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800));
             process.coordinator = Some((self.log.term, coordinator));
         }
         self.tell_coordinator(host, None, coordinator::Event::Voters(voters))

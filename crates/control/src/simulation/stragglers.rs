@@ -1,13 +1,12 @@
 //! A model of machines that are slow in various ways, and what the cluster does about them.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::faults::Fault;
 use super::tests::{settled, shape};
 use super::{Checked, Event, HostId, Shape, World, ms};
 use crate::clock::BEAT;
-use crate::measurements::{PERIOD, WINDOW};
+use crate::membership::Sample;
 use crate::{Measurements, Remedy, Space, membership};
 
 const GIB: u64 = 1 << 30;
@@ -23,9 +22,10 @@ pub(super) struct Machine {
     /// How many other threads want each core.
     rivals: u32,
     memory: Space,
-    /// When its process had its last beats.
-    beats: VecDeque<Duration>,
-    measured_at: Duration,
+    beat_at: Duration,
+    /// Its disk is taken to sync all the time. This is when it last began to, and how long the sync before took.
+    sync_began: Duration,
+    sync_took: Duration,
 }
 
 impl Default for Machine {
@@ -36,8 +36,9 @@ impl Default for Machine {
             running_percent: 30,
             rivals: 0,
             memory: Space { used_bytes: GIB, spare_bytes: 2 * GIB },
-            beats: VecDeque::new(),
-            measured_at: Duration::ZERO,
+            beat_at: Duration::ZERO,
+            sync_began: Duration::ZERO,
+            sync_took: Duration::ZERO,
         }
     }
 }
@@ -58,32 +59,27 @@ impl World {
     pub(super) fn measure(&mut self, host: HostId) -> Checked {
         let now = self.now;
         let started = now - self.clocks(host).uptime;
-        let sync_ms = self.hosts[host].sync_takes.as_millis() as u32;
+        let sync_takes = self.hosts[host].sync_takes;
         let refuses_replicas = self.hosts[host].process.as_ref().is_some_and(|it| now < it.refuses_replicas_until);
         let machine = &mut self.hosts[host].machine_state;
-        machine.beats.retain(|beat| *beat >= started);
-        machine.beats.push_back(now);
-        while machine.beats.get(1).is_some_and(|beat| *beat + WINDOW <= now) {
-            machine.beats.pop_front();
+        let last_beat = std::mem::replace(&mut machine.beat_at, now).max(started);
+        machine.sync_began = machine.sync_began.max(started);
+        if now >= machine.sync_began + sync_takes {
+            let ended = (machine.sync_began + sync_takes).max(now.saturating_sub(sync_takes.min(BEAT)));
+            (machine.sync_began, machine.sync_took) = (ended, sync_takes);
         }
-        if now < machine.measured_at + PERIOD {
-            return Ok(());
-        }
-        machine.measured_at = now;
-        let elapsed = (now - machine.beats[0]).max(BEAT);
-        let paused = elapsed.saturating_sub(BEAT * (machine.beats.len() as u32 - 1).max(1));
-        let measurements = Measurements {
-            paused_percent: (100.0 * paused.div_duration_f64(elapsed)) as u32,
-            running_percent: machine.running_percent,
-            waiting_for_cores_percent: machine.running_percent * machine.rivals,
-            cores_taken_percent: if machine.rivals > 0 { 100 - machine.running_percent } else { 0 },
-            cores_idle_percent: if machine.rivals > 0 { 0 } else { 100 - machine.running_percent },
-            sync_ms,
+        let syncing_for = now - machine.sync_began;
+        let cores_taken_percent = 100 * machine.rivals / (machine.rivals + 1);
+        let figures = Measurements {
+            cores_taken_percent,
+            cores_idle_percent: (100 - cores_taken_percent).saturating_sub(machine.running_percent),
+            sync_ms: machine.sync_took.max(syncing_for).as_millis() as u32,
             memory: machine.memory,
             refuses_replicas,
             ..Measurements::default()
         };
-        self.tell(host, membership::Event::Measured(self.with_sizes(host, measurements)))
+        let (figures, paused) = (self.with_sizes(host, figures), now.saturating_sub(last_beat + BEAT));
+        self.tell(host, membership::Event::Measured(Sample { figures, paused, syncing_for }))
     }
 
     fn machine(&mut self, host: HostId) -> &mut Machine {

@@ -153,6 +153,7 @@ impl Shell {
                     waited_ms: waited.as_millis() as u32,
                     cost,
                     last_reopened,
+                    are_views_behind: !ingest.admission.lock().backpressure.lag().is_zero(),
                 };
                 core.control.vote(generation, time, vote);
             }

@@ -12,15 +12,20 @@ use std::time::Duration;
 use consensus::lateness::Lateness;
 use exchange::Address;
 
-use super::Action;
-use crate::clock::{Every, HEARTBEAT, SILENCE, min_silence_of_dead, time_limit};
+use super::{headroom, stragglers};
+use crate::clock::{Every, HEARTBEAT, SILENCE, WINDOW, beats, min_silence_of_dead, time_limit};
+use crate::coordinator::Action;
 use crate::message::Status;
-use crate::{Backoff, Member, Topology};
+use crate::topology::machines;
+use crate::{Backoff, Measurements, Member, Shed, Topology};
 
 /// A member that has caused no trouble for this long is forgiven.
-pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
+pub(in crate::coordinator) const GOOD_STANDING: Duration = Duration::from_secs(30);
 /// A ban is a multiple of this, by its offence.
 const BANS: Backoff = Backoff { min: Duration::from_secs(1), max: Duration::from_secs(64), forgiveness: GOOD_STANDING };
+/// A node that is shed returns once it has been well for this long. The least outlasts a [`crate::clock::CALM`], and the most
+/// lets a trouble that shows only under load cost a few seconds in every quarter of an hour.
+const PROBATION: Backoff = Backoff { min: beats(120), max: beats(120 << 6), forgiveness: beats(6000) };
 /// However long the last coordinator was silent before the election, it has a heartbeat's time to answer the new one.
 const MAX_HEAD_START: Duration = Duration::from_millis(800);
 /// A process that dies sooner than this after it was let in is probably crashing because of that.
@@ -29,7 +34,7 @@ const MIN_USEFUL_MEMBERSHIP: Duration = Duration::from_secs(1);
 const FORGET: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Health {
+pub(in crate::coordinator) enum Health {
     Alive,
     /// A probe is unanswered, but not for long.
     Doubtful,
@@ -38,18 +43,20 @@ pub(super) enum Health {
 
 /// Why a node is left out.
 #[derive(Clone, Debug)]
-pub(super) enum Offence {
+pub(in crate::coordinator) enum Offence {
     Died,
     Unfit(String),
     Stalled,
     CutOffFrom(Vec<Address>),
 }
 
-pub(super) struct Roster {
+pub(in crate::coordinator) struct Roster {
     contacts: BTreeMap<Address, Contact>,
     time_limit: Duration,
     min_silence_of_dead: Duration,
     lateness: Lateness,
+    /// Among the members, as of the last beat.
+    median: Measurements,
     /// When a process was last heard from for the first time.
     pub last_arrival: Duration,
 }
@@ -70,6 +77,13 @@ struct Contact {
     /// The last step of [`BANS`], unless it has been forgiven.
     ban_step: Option<Duration>,
     ban: Option<(Duration, Offence)>,
+    /// The latest that it has published, with when they came.
+    measured: Option<(Duration, Measurements)>,
+    /// Its last probation, and when it was last out.
+    last_shed: Option<(Duration, Duration)>,
+    /// While it is shed: when it was last unwell or silent, and when its disk was last failing.
+    unwell_at: Option<Duration>,
+    failing_at: Option<Duration>,
 }
 
 impl Roster {
@@ -88,6 +102,7 @@ impl Roster {
             time_limit: time_limit(members.len()),
             min_silence_of_dead: min_silence_of_dead(members.len()),
             lateness: Lateness::default(),
+            median: Measurements::default(),
             last_arrival: Duration::ZERO,
         }
     }
@@ -96,7 +111,7 @@ impl Roster {
         self.time_limit
     }
 
-    fn silence_of_dead(&self, now: Duration) -> Duration {
+    pub fn silence_of_dead(&self, now: Duration) -> Duration {
         self.min_silence_of_dead + self.lateness.get(now)
     }
 
@@ -121,6 +136,10 @@ impl Roster {
                 contact.admitted = now;
             }
             contact.ban.take_if(|_| member.is_some());
+            if member.is_some() {
+                (contact.unwell_at, contact.failing_at) = (None, None);
+            }
+            contact.measured.take_if(|_| contact.member != member);
             contact.member = member;
         }
     }
@@ -170,7 +189,60 @@ impl Roster {
         if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
             self.last_arrival = now;
         }
+        contact.measured = Some((now, status.measurements));
         (contact.answer, contact.unanswered_since, contact.refused) = (Some((now, status)), None, false);
+    }
+
+    pub fn hear(&mut self, now: Duration, from: &Address, measurements: Measurements) {
+        self.contacts.entry(from.clone()).or_default().measured = Some((now, measurements));
+    }
+
+    /// A node's figures, if they are recent.
+    pub fn measurements(&self, now: Duration, address: &Address) -> Option<Measurements> {
+        self.contacts.get(address)?.measured.filter(|(at, _)| now < *at + 2 * WINDOW).map(|(_, figures)| figures)
+    }
+
+    /// By [`crate::NodeId`].
+    pub fn measured_members(&self, now: Duration, topology: &Topology) -> Vec<Option<Measurements>> {
+        topology.members.iter().map(|member| self.measurements(now, &member.address)).collect()
+    }
+
+    /// Notes which of the nodes that are shed still have what they were shed for. On a busy machine every figure stands out
+    /// now and then, and if each began the probation again, it might never end.
+    pub fn follow_probations(&mut self, now: Duration, topology: &Topology) {
+        self.median = stragglers::median(&self.measured_members(now, topology)).unwrap_or(self.median);
+        for shed in &topology.shed {
+            let own = self.measurements(now, &shed.member.address);
+            let is_failing = own.is_some_and(|own| own.has_failing_disk());
+            let is_same = |slowness| std::mem::discriminant(&slowness) == std::mem::discriminant(&shed.slowness);
+            let is_unwell = is_failing || own.is_none_or(|own| stragglers::symptoms(&own, &self.median).any(is_same));
+            let contact = self.contacts.entry(shed.member.address.clone()).or_default();
+            contact.last_shed = Some((Duration::from_secs(shed.probation_s.into()), now));
+            contact.unwell_at = contact.unwell_at.filter(|_| !is_unwell).or(Some(now));
+            contact.failing_at = is_failing.then_some(now).or(contact.failing_at);
+        }
+    }
+
+    pub fn next_probation_s(&self, now: Duration, member: &Member) -> u32 {
+        PROBATION.next(now, self.contacts.get(&member.address).and_then(|it| it.last_shed)).as_secs() as u32
+    }
+
+    /// Whether this very process was shed, and has yet to be well for long enough.
+    pub fn is_on_probation(&self, now: Duration, topology: &Topology, member: &Member) -> bool {
+        let is_serving = |(shed, contact): (&Shed, &Contact)| {
+            // A slow node is better than too few copies, or than refusing writes.
+            let is_needed = machines(&topology.members) < topology.copies as usize
+                || headroom::is_any_full(&self.measured_members(now, topology));
+            let unfit_at = if is_needed { contact.failing_at } else { contact.unwell_at.or(Some(now)) };
+            unfit_at.is_some_and(|at| now < at + Duration::from_secs(shed.probation_s.into()))
+        };
+        let shed = topology.shed.iter().find(|shed| shed.member == *member);
+        shed.zip(self.contacts.get(&member.address)).is_some_and(is_serving)
+    }
+
+    /// Whether a node's disk is failing, and the members' are not as bad.
+    pub fn has_worse_disk(&self, status: &Status) -> bool {
+        status.measurements.has_failing_disk() && stragglers::has_slower_disk(&status.measurements, &self.median)
     }
 
     pub fn refused(&mut self, address: &Address) {
@@ -251,7 +323,7 @@ impl Roster {
     /// A node stays out while its disk is slow, or it can't reach the members that it was cut off from.
     pub fn is_banned(&self, now: Duration, status: &Status) -> bool {
         let Some(contact) = self.contacts.get(&status.member.address) else { return false };
-        if status.measurements.has_failing_disk() && contact.member.is_none() {
+        if self.has_worse_disk(status) && contact.member.is_none() {
             return true;
         }
         let Some((until, offence)) = &contact.ban else { return false };
@@ -266,7 +338,7 @@ impl Roster {
     pub fn is_unwell(&self, now: Duration, status: &Status) -> bool {
         let ban = self.contacts.get(&status.member.address).and_then(|contact| contact.ban.as_ref());
         let is_at_fault = matches!(ban, Some((until, Offence::Unfit(_) | Offence::Stalled)) if now < *until);
-        is_at_fault || status.measurements.has_failing_disk()
+        is_at_fault || self.has_worse_disk(status)
     }
 
     /// Why a node is not a member, as a clause, and whom it must reach to become one.
@@ -276,10 +348,8 @@ impl Roster {
                 let names: Vec<_> = peers.iter().map(Address::to_string).collect();
                 return (format!("it can't reach {}", names.join(", ")), peers.clone());
             }
-            _ if self.answer(address).is_some_and(|status| status.measurements.has_failing_disk()) => {
-                "its disk is too slow"
-            }
-            None => "it has only just arrived",
+            _ if self.answer(address).is_some_and(|status| self.has_worse_disk(status)) => "its disk is too slow",
+            None => "",
             Some((_, Offence::Died)) => "it did not answer",
             Some((_, Offence::Stalled)) => "it kept the others waiting",
             Some((_, Offence::Unfit(reason))) => reason,
