@@ -41,6 +41,11 @@ pub(crate) const WINDOW: Duration = beats(20);
 /// A cluster is calm once its ticks have been on time for this long, which spans the gaps in a spell of trouble.
 pub(crate) const CALM: Duration = beats(100);
 
+/// Data that is missing is waited for this long before other nodes are tried. A process restarts in less.
+pub(crate) const DATA_WAIT: Duration = beats(50);
+/// A node that has caused no trouble for this long is forgiven. So long does the delay of an [`UNFINISHED`] tick take to leak away.
+pub(crate) const GOOD_STANDING: Duration = UNFINISHED.saturating_mul(crate::Delay::LEAK);
+
 /// [`MIN_SILENCE`] among so many nodes, since large clusters put many on a core. The recent lateness of living ones is added.
 pub(crate) fn min_silence_of_dead(nodes: usize) -> Duration {
     MIN_SILENCE + BEAT * nodes as u32 / 50
@@ -49,6 +54,11 @@ pub(crate) fn min_silence_of_dead(nodes: usize) -> Duration {
 /// The time within which a question to every member should be answered. It paces what is costly to repeat.
 pub(crate) fn time_limit(nodes: usize) -> Duration {
     SILENCE + min_silence_of_dead(nodes)
+}
+
+/// A link that has carried nothing for this long is lost. Each end may have paused for nearly long enough to be taken for dead.
+pub(crate) fn silence_of_link(nodes: usize) -> Duration {
+    2 * time_limit(nodes)
 }
 
 /// One reading of a node's clocks.

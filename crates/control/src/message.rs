@@ -4,6 +4,7 @@
 //! of them may be lost, doubled or late. [`Down`] and [`Up`] follow the tree and carry all that happens in every
 //! tick. The others go straight to or from the coordinator, and are sent only when something is asked or amiss.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,7 +42,7 @@ pub(crate) enum ToMember {
         address: Address,
         reason: String,
     },
-    /// From a node that must show that it can reach this one, or that measures how far it is. `sent` is its uptime.
+    /// From a node that tries whether it can reach this one, or that measures how far it is. `sent` is its uptime.
     Ping {
         from: Address,
         sent: Duration,
@@ -49,6 +50,7 @@ pub(crate) enum ToMember {
     Pong {
         from: Address,
         sent: Duration,
+        findings: Findings,
     },
 }
 
@@ -205,10 +207,9 @@ pub(crate) struct Status {
     pub capacity_bytes: u64,
     /// The key hashes that its disk has snapshots of. It says so only while it sees no ticks.
     pub held: HashRanges,
-    /// Those of [`Notice::must_reach`] that have just answered.
-    pub reached: Vec<Address>,
-    /// Those of the last [`Notice`], if no tick has committed since. A new coordinator starts from them.
-    pub cuts: Vec<Cut>,
+    /// The peers that have just answered its pings, and what they said.
+    pub reached: BTreeMap<Address, Findings>,
+    pub findings: Findings,
     /// The view that was under way, for each time that the node has lately crashed or been stuck.
     pub blamed_views: Vec<u64>,
     /// The last catalog that it has planned outside a generation, and whether it is planning another.
@@ -240,17 +241,14 @@ pub(crate) struct Notice {
     pub must_reach: Vec<Address>,
     /// See [`crate::Outlook::lacks_memory`].
     pub lacks_memory: bool,
-    /// For a voter to keep, and tell the next coordinator.
-    pub cuts: Vec<Cut>,
 }
 
-/// A link between two processes that keeps breaking.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Cut {
-    /// The lesser first.
-    pub ends: [crate::Incarnation; 2],
-    /// Since it last broke.
-    pub age: Duration,
+/// What a node tells even a coordinator that can't reach it, through the nodes that can.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    /// The peers that it has pinged in vain.
+    pub missed: Vec<Address>,
+    pub has_hung_disk: bool,
 }
 
 /// Something that a member wants of the coordinator.

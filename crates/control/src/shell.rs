@@ -401,13 +401,11 @@ impl Shell {
                 Some(coordinator::Event::Timer)
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
-            coordinator::Action::Resign => self.log.resign(lead.term),
-            coordinator::Action::ResignTo(successor, turns) => {
-                *self.turns.lock() = turns;
-                match successor {
-                    Some(successor) => self.log.resign_to(lead.term, successor),
-                    None => self.log.resign(lead.term),
-                }
+            coordinator::Action::Resign(None) => self.log.resign(lead.term),
+            coordinator::Action::Resign(Some(successor)) => {
+                // That is its turn, even if it can't be elected.
+                self.turns.lock().note(&successor);
+                self.log.resign_to(lead.term, successor);
             }
         }
     }

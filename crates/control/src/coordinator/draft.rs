@@ -120,7 +120,7 @@ impl Coordinator {
         };
         let overload = self.overload_at_start(old, &draft);
         draft.shards.iter_mut().filter(|shard| overload.overlaps(shard.range)).for_each(placement::hand_over_early);
-        draft.cause = self.cause(old, &draft);
+        draft.cause = self.cause(now, old, &draft);
         draft
     }
 
@@ -206,15 +206,17 @@ impl Coordinator {
         }
     }
 
-    fn cause(&self, old: &Topology, draft: &Draft) -> String {
+    fn cause(&self, now: Duration, old: &Topology, draft: &Draft) -> String {
         let evicted = old.members.iter().find(|member| draft.absent.contains(member)).map(|member| &member.address);
         let new = draft.members.iter().find(|member| !self.roster.is_member(member)).map(|member| &member.address);
         let name = |node: &NodeId| &old.member(*node).address;
         if let Some(Shed { member, slowness, .. }) = draft.shed.iter().find(|it| Some(&it.member.address) == evicted) {
             return format!("{} is shed for holding ticks up, because {slowness}", member.address);
         }
-        match (evicted, new, self.concerns.links.broken.first(), self.concerns.unfit.first()) {
-            (Some(evicted), ..) => format!("{evicted} is evicted, because {}", self.roster.explain_absence(evicted).0),
+        match (evicted, new, self.concerns.broken.first(), self.concerns.unfit.first()) {
+            (Some(evicted), ..) => {
+                format!("{evicted} is evicted, because {}", self.roster.explain_absence(now, evicted).0)
+            }
             (_, Some(new), ..) if old.node_at(new).is_some() => format!("{new} has restarted"),
             (_, Some(new), ..) => format!("{new} has joined"),
             (_, _, Some((from, peer)), _) => format!("the link from {} to {} broke", name(from), name(peer)),

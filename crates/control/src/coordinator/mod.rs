@@ -6,38 +6,34 @@
 mod calm;
 mod capacity;
 mod clocks;
-mod connected;
 mod draft;
-mod handover;
 mod health;
-mod links;
 mod pace;
 mod prepare;
 mod review;
 mod run;
 mod stall;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
 use repr::Generation;
 
-use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE, WINDOW};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE};
 use crate::ledger::{Command, Ledger};
+use crate::membership::MAX_FULL_SURVEY;
 use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Member, NodeId, Remedy, Shed, Topology, Trouble, tree};
 use calm::Calm;
 use clocks::Clocks;
 use draft::Moves;
-use health::{Offence, Roster, Situation};
+pub(crate) use health::Turns;
+use health::{Offence, Roster};
 pub use pace::STREAMING_TICK;
 use review::Concerns;
 use run::Run;
-pub(crate) use turns::Turns;
 
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
 const BURST: Duration = Duration::from_millis(10);
@@ -81,10 +77,8 @@ pub(crate) enum Action {
     Timer(Duration),
     /// The nodes that may hold a seat in the log.
     Seat(Vec<(Node, Standing)>),
-    /// Hand the lead to another voter.
-    Resign,
-    /// Hand it to this one, if there is one and it keeps up with the log. Keep these turns for this node's next term.
-    ResignTo(Option<Address>, Turns),
+    /// Hand the lead to another voter: to this one, if it keeps up with the log.
+    Resign(Option<Address>),
 }
 
 pub(crate) struct Coordinator {
@@ -103,13 +97,11 @@ pub(crate) struct Coordinator {
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
-    survey: Every,
-    ask_laggards: Every,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
-    /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
-    cut_off: Option<(Duration, Duration)>,
+    /// When a tick last committed in this term, or else that began.
+    committed_at: Duration,
     /// As they were when this term began.
     turns: Turns,
 }
@@ -125,9 +117,6 @@ enum Phase {
 impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
     pub fn new(settings: Settings, ledger: Ledger, turns: Turns, predecessor_silence: Duration) -> Self {
-        let mut concerns = Concerns::default();
-        concerns.links.are_unknown =
-            ledger.topology.as_ref().is_some_and(|topology| topology.start == ledger.committed);
         Self {
             settings,
             roster: Roster::new(ledger.topology.as_deref(), predecessor_silence),
@@ -136,18 +125,16 @@ impl Coordinator {
             awake: Awake::default(),
             clocks: Clocks::default(),
             phase: Phase::Gathering,
-            concerns,
+            concerns: Concerns::default(),
             to_shed: Vec::new(),
             calm: Calm::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
-            survey: Every::default(),
-            ask_laggards: Every::default(),
             review_is_timed: false,
             last_beat: None,
-            cut_off: None,
+            committed_at: Duration::ZERO,
         }
     }
 
@@ -163,7 +150,6 @@ impl Coordinator {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 let last_beat = self.last_beat.replace(now.uptime).unwrap_or(now.uptime);
                 self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
-                self.watch_stragglers(awake);
                 self.review(awake, &mut out);
                 self.watch(awake, &mut out);
             }
@@ -213,18 +199,6 @@ impl Coordinator {
         }
     }
 
-    fn watch_stragglers(&mut self, now: Duration) {
-        let Some(topology) = &self.ledger.topology else { return };
-        self.roster.follow_probations(now, topology);
-        let Phase::Running(run) = &mut self.phase else { return };
-        let stood_still = run.awaited().filter(|_| run.is_ready()).map_or(Duration::ZERO, |it| now - it.since);
-        let situation = Situation { now, topology, are_ticks_late: run.was_late_within(now, WINDOW), stood_still };
-        let stragglers;
-        (self.to_shed, stragglers) = health::judge(&self.roster, &situation);
-        run.report_stragglers(&stragglers);
-        run.set_slow_disk(self.roster.measured_members(now, topology).iter().flatten().any(|it| it.has_failing_disk()));
-    }
-
     fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
         if self.read_clocks.due(awake, PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
@@ -237,29 +211,16 @@ impl Coordinator {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
             self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
-            let laggards =
-                Vec::from_iter(topology.members.iter().filter(|it| self.concerns.stall.must_ping(&it.address)));
-            if !laggards.is_empty() && self.ask_laggards.due(awake, self.roster.time_limit() / 3) {
-                out.extend(laggards.into_iter().map(|laggard| self.notice_for(awake, laggard)));
-            }
-        }
-        if let Some(topology) = self.topology_to_survey().cloned() {
-            self.concerns.links.survey(awake, &topology, &self.roster);
-            if self.survey.due(awake, self.roster.time_limit() / 3) {
-                for member in self.concerns.links.surveyed(&topology).into_iter().map(|node| topology.member(node)) {
-                    out.push(self.notice_for(awake, member));
-                    self.roster.probe(awake, &member.address, out);
-                }
-            }
         }
         self.roster.beat(awake, out);
-        self.consider_handover(awake, out);
     }
 
-    /// The current topology, while its members should ping each other.
-    fn topology_to_survey(&self) -> Option<&Arc<Topology>> {
-        let Phase::Running(run) = &self.phase else { return None };
-        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.topology())
+    /// Has the voters show whether they reach each other, though ticks may be committing.
+    fn ask_voters(&mut self, awake: Duration, out: &mut Vec<Action>) {
+        for voter in self.clocks.voters().to_vec() {
+            out.extend(self.roster.answer(&voter).map(|status| self.notice_for(awake, &status.member)));
+            self.roster.probe(awake, &voter, out);
+        }
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
@@ -277,14 +238,17 @@ impl Coordinator {
             }
             ToCoordinator::Hello(member) => {
                 out.push(self.notice_for(awake, &member));
-                self.roster.hello(awake, &member, out);
+                // A greeting shows only that the node can send, and the answer also has what it has found of its links. The
+                // members of a large cluster are left to the roll call, or some probe would always be unanswered.
+                let is_small = self.ledger.topology.as_ref().is_none_or(|it| it.members.len() <= MAX_FULL_SURVEY);
+                let is_known = self.roster.is_member(&member) && self.roster.has_answered(&member);
+                if is_small || !is_known {
+                    self.roster.probe(awake, &member.address, out);
+                }
             }
             ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
                 let address = status.member.address.clone();
-                if matches!(self.phase, Phase::Gathering) {
-                    self.concerns.links.inherit(awake, &status.cuts);
-                }
                 self.roster.answered(awake, asked, status);
                 out.extend(self.roster.answer(&address).and_then(|status| self.preparation_for(status)));
                 if matches!(self.phase, Phase::Gathering) || self.concerns.awaits_verdicts() {
@@ -329,7 +293,7 @@ impl Coordinator {
             }
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = topology.node_at(&peer) else { return };
-                if self.concerns.links.broken.insert((from, peer)) {
+                if self.concerns.broken.insert((from, peer)) {
                     suspects(&topology, peer).for_each(|address| self.roster.probe(awake, address, out));
                     self.review_soon(out);
                 }
@@ -350,8 +314,9 @@ impl Coordinator {
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if run.decided(awake, &self.ledger) {
-                    self.concerns.committed(&topology);
-                    self.cut_off = None;
+                    self.roster.breaks.committed(&topology);
+                    self.concerns.stall.tried.clear();
+                    self.committed_at = awake;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
                     run.wants_checkpoint = false;
@@ -362,7 +327,7 @@ impl Coordinator {
             return;
         }
         self.roster.begin(awake, &topology);
-        self.concerns.begin(awake);
+        self.concerns.begin();
         self.to_shed.clear();
         self.moves.begin(last.topology.as_deref(), &topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
@@ -372,12 +337,12 @@ impl Coordinator {
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
         out.push(Action::Seat(standings(&topology, last, self.clocks.voters())));
-        // What made this node a bad member makes it a bad leader too. For a failing disk, see [`handover`].
+        // What made this node a bad member makes it a bad leader too. For a failing disk, see [`health`].
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
         let is_left_out = (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some();
-        if is_left_out && !self.has_failing_disk() {
-            out.push(Action::Resign);
+        if is_left_out && !self.roster.answer(me).is_some_and(|own| self.roster.has_worse_disk(own)) {
+            out.push(Action::Resign(None));
         }
     }
 
@@ -387,7 +352,7 @@ impl Coordinator {
         let excluded = self.ledger.topology.is_some() && !self.roster.is_member(member);
         // Whatever reason it is given, a node that was cut off gets back in only by reaching its peers.
         let (because, must_reach) =
-            if excluded { self.roster.explain_absence(&member.address) } else { Default::default() };
+            if excluded { self.roster.explain_absence(awake, &member.address) } else { Default::default() };
         let mut notice = Notice { generation, excluded, must_reach, ..Notice::default() };
         let shed =
             self.ledger.topology.as_ref().and_then(|topology| topology.shed.iter().find(|shed| shed.member == *member));
@@ -415,16 +380,26 @@ impl Coordinator {
         } else {
             notice.reason = "a new generation is being formed".into();
         }
-        let of_laggard = self.ledger.topology.as_ref().filter(|_| self.concerns.stall.must_ping(&member.address));
-        if let Some(topology) = self.topology_to_survey().or(of_laggard).filter(|_| !excluded) {
-            let peers = self.concerns.links.to_survey(topology, member);
-            notice.must_reach.extend(peers.into_iter().map(|peer| topology.member(peer).address.clone()));
-        }
-        if self.clocks.voters().contains(&member.address) {
-            notice.must_reach.extend(self.for_voters_to_ping(awake));
-            notice.cuts = self.concerns.links.to_bequeath(awake);
+        if let Some(topology) = self.ledger.topology.as_ref().filter(|_| !notice.drained) {
+            notice.must_reach.extend(self.to_survey(awake, topology, member));
         }
         Action::Send(member.address.clone(), Message::Member(ToMember::Notice(notice)))
+    }
+
+    /// Whom a node should ping, besides those that it pings by itself in a small cluster.
+    fn to_survey(&self, awake: Duration, topology: &Topology, node: &Member) -> Vec<Address> {
+        let (laggards, voters) = (&self.concerns.stall.laggards, self.clocks.voters());
+        let is_small = topology.members.len() <= MAX_FULL_SURVEY;
+        let is_laggard = laggards.len() <= MAX_FULL_SURVEY && laggards.contains(&node.address);
+        let is_suspect = |peer: &&Member| {
+            let has_broken = || self.roster.breaks.is_between([&node.machine, &peer.machine]);
+            if is_small { !self.roster.is_member(node) } else { is_laggard || has_broken() }
+        };
+        let mut peers = BTreeSet::from_iter(topology.members.iter().filter(is_suspect).map(|peer| &peer.address));
+        if voters.contains(&node.address) {
+            peers.extend(health::sought(&self.roster, awake, topology).map(|peer| &peer.address).chain(voters));
+        }
+        peers.into_iter().cloned().collect()
     }
 }
 

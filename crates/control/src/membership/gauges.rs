@@ -80,6 +80,6 @@ mod tests {
 
     #[test]
     fn a_disk_is_not_charged_for_a_pause_of_its_process() {
-        assert_eq!(delays_ms([(0, 1), (5000, 5101)]), [5000, 400]);
+        assert_eq!(delays_ms([(0, 1), (5000, 5101)]), [4980, 0]);
     }
 }

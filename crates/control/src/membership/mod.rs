@@ -7,9 +7,9 @@
 mod calls;
 mod gauges;
 mod part;
+mod reach;
 mod round_trips;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use bytes::Bytes;
 use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
-use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SLOW, WINDOW, time_limit};
-use crate::message::{CallId, CatalogAt, Cut, Down, Message, Notice, Status, ToCoordinator, ToMember};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, OVERDUE_TICK, SLOW, WINDOW, silence_of_link, time_limit};
+use crate::message::{CallId, CatalogAt, Down, Findings, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
     Catalog, Directive, Error, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote, Witnessed,
 };
@@ -27,6 +27,8 @@ use calls::Calls;
 use gauges::Gauges;
 pub(crate) use gauges::Sample;
 use part::Part;
+pub(crate) use reach::MAX_FULL_SURVEY;
+use reach::Reach;
 use round_trips::RoundTrips;
 
 /// Clients are promised an answer within 15 s.
@@ -97,10 +99,10 @@ pub(crate) struct Membership {
     round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
-    /// The uptime at the last answer of each node that a notice has named.
-    reached: BTreeMap<Address, Duration>,
-    /// See [`Status::cuts`]. With the uptime at which they were told.
-    cuts: (Duration, Vec<Cut>),
+    reach: Reach,
+    /// When it last saw a tick commit, in any generation, or else began.
+    quiet_since: Duration,
+    survey: Every,
     blamed_views: Vec<u64>,
     held: HashRanges,
     /// The last catalog that the node was told to prepare for, and the last that it has.
@@ -128,8 +130,9 @@ impl Membership {
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
-            reached: BTreeMap::new(),
-            cuts: Default::default(),
+            reach: Reach::default(),
+            quiet_since: Duration::ZERO,
+            survey: Every::default(),
             blamed_views: Vec::new(),
             held: HashRanges::empty(),
             preparing: CatalogAt::default(),
@@ -255,9 +258,23 @@ impl Membership {
         self.part.as_mut().filter(|part| part.topology().generation == generation)
     }
 
-    fn status(&self, now: Now) -> Status {
-        let (told_at, cuts) = &self.cuts;
-        let aged = |cut: &Cut| Cut { age: cut.age.saturating_add(now.uptime - *told_at), ..*cut };
+    fn nodes(&self) -> usize {
+        self.topology.as_ref().map_or(0, |topology| topology.members.len())
+    }
+
+    fn findings(&self, awake: Duration) -> Findings {
+        let missed = self.reach.missed(awake, silence_of_link(self.nodes()));
+        Findings { missed, has_hung_disk: self.gauges.latest.has_hung_disk() }
+    }
+
+    fn try_to_reach(&mut self, now: Now, awake: Duration, peers: &[Address], out: &mut Vec<Action>) {
+        for peer in peers.iter().filter(|peer| **peer != self.me.address) {
+            self.reach.ask(awake, peer);
+            out.push(self.ping(now, peer));
+        }
+    }
+
+    fn status(&self, now: Now, awake: Duration) -> Status {
         Status {
             member: self.me.clone(),
             wall: now.wall,
@@ -267,8 +284,8 @@ impl Membership {
             measurements: self.gauges.latest,
             capacity_bytes: self.capacity_bytes,
             held: if self.is_ready(now) { HashRanges::empty() } else { self.held.clone() },
-            reached: self.reached.keys().cloned().collect(),
-            cuts: cuts.iter().map(aged).collect(),
+            reached: self.reach.reached(awake, silence_of_link(self.nodes())),
+            findings: self.findings(awake),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,
             is_preparing: self.preparing != self.prepared,
@@ -280,8 +297,15 @@ impl Membership {
             let reason = self.why_waiting(now);
             self.calls.expire(now.uptime, &reason, out);
         }
-        self.reached.retain(|_, at| now.uptime < *at + STALE);
-        let nodes = self.topology.as_ref().map_or(0, |topology| topology.members.len());
+        let nodes = self.nodes();
+        self.reach.forget_unasked(awake, silence_of_link(nodes));
+        let is_drained = self.notice.as_ref().is_some_and(|(_, notice)| notice.drained);
+        let is_stalled = awake >= self.quiet_since + OVERDUE_TICK && !is_drained;
+        if is_stalled && nodes <= MAX_FULL_SURVEY && self.survey.due(awake, time_limit(nodes) / 3) {
+            let known = self.topology.iter().flat_map(|it| it.members.iter().chain(it.absent.iter().rev()));
+            let peers = Vec::from_iter(known.take(MAX_FULL_SURVEY).map(|node| node.address.clone()));
+            self.try_to_reach(now, awake, &peers, out);
+        }
         // Until a coordinator has answered there is nobody to overwhelm, and joining should be quick.
         let period =
             if self.topology.is_none() && self.notice.is_none() { Duration::ZERO } else { time_limit(nodes) / 3 };
@@ -300,33 +324,30 @@ impl Membership {
                 }
             }
             ToMember::Probe { coordinator, asked } => {
-                let answer = ToCoordinator::Answer { asked, status: self.status(now) };
+                let answer = ToCoordinator::Answer { asked, status: self.status(now, awake) };
                 out.push(Action::Send(coordinator, Message::Coordinator(answer)));
             }
-            ToMember::Notice(notice) => self.take_notice(now, notice, out),
+            ToMember::Notice(notice) => self.take_notice(now, awake, notice, out),
             ToMember::Prepare(at, preparation) => self.prepare(at, preparation, out),
             ToMember::DrainRefused { address, reason } => self.calls.drain_refused(&address, &reason, out),
             ToMember::Ping { from, sent } => {
-                out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone(), sent })));
+                let pong = ToMember::Pong { from: self.me.address.clone(), sent, findings: self.findings(awake) };
+                out.push(Action::Send(from, Message::Member(pong)));
             }
-            ToMember::Pong { from, sent } => {
+            ToMember::Pong { from, sent, findings } => {
                 self.round_trips.observe(&from, now.uptime.saturating_sub(sent));
-                let asked = self.notice.as_ref().is_some_and(|(_, notice)| notice.must_reach.contains(&from));
-                if asked {
-                    self.reached.insert(from, now.uptime);
-                }
+                self.reach.hear(awake, &from, findings);
             }
         }
     }
 
-    fn take_notice(&mut self, now: Now, mut notice: Notice, out: &mut Vec<Action>) {
+    fn take_notice(&mut self, now: Now, awake: Duration, notice: Notice, out: &mut Vec<Action>) {
         if notice.excluded && self.part.take_if(|part| part.topology().generation < notice.generation).is_some() {
             self.committed_at = None;
             let drained = notice.drained || notice.shed;
             out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained }));
         }
-        out.extend(notice.must_reach.iter().map(|peer| self.ping(now, peer)));
-        self.cuts = (now.uptime, std::mem::take(&mut notice.cuts));
+        self.try_to_reach(now, awake, &notice.must_reach, out);
         self.notice = Some((now.uptime, notice));
     }
 
@@ -369,7 +390,7 @@ impl Membership {
         self.input.take_if(|_| after.opened != before.opened);
         if after.committed > before.committed {
             self.witnessed.time = after.committed;
-            self.cuts = Default::default();
+            (self.reach, self.quiet_since) = (Reach::default(), awake);
             (self.committed_at, self.notice) = (Some(now.uptime), None);
         }
         if after.revision > before.revision {
@@ -395,9 +416,8 @@ impl Membership {
         let Some(me) = topology.nodes().find(|node| *topology.member(*node) == self.me) else { return };
         self.witnessed = Witnessed { generation: topology.generation, time: topology.start };
         (self.committed_at, self.notice) = (None, None);
-        self.reached.clear();
         // What it did while it was left out has cost the ticks nothing.
-        if self.part.is_none() {
+        if self.part.is_none() && !self.gauges.latest.has_failing_disk() {
             self.gauges.latest.delays = Default::default();
         }
         self.catalog = topology.catalog.clone();

@@ -9,7 +9,7 @@ use repr::Time;
 
 use super::calls::Calls;
 use super::{Action, Report};
-use crate::clock::{BEAT, SILENCE, time_limit};
+use crate::clock::{BEAT, SILENCE, silence_of_link};
 use crate::ledger::ReplicaReport;
 use crate::message::{Down, Known, Message, Request, Tally, Tick, ToCoordinator, ToMember, Up};
 use crate::tree::{self, Children, Feed};
@@ -330,7 +330,7 @@ impl Part {
             let parent = tree::parent(self.topology(), self.me).filter(|_| now > self.parent_heard + limit);
             self.children.silent(now, limit).chain(parent).collect::<Vec<_>>()
         };
-        let (silent, lost) = (silent_for(SILENCE), silent_for(2 * time_limit(self.topology().members.len())));
+        let (silent, lost) = (silent_for(SILENCE), silent_for(silence_of_link(self.topology().members.len())));
         out.extend((!silent.is_empty()).then(|| self.request(Request::Silent(silent))));
         for peer in lost {
             let peer = self.topology().member(peer).address.clone();

@@ -401,9 +401,9 @@ impl World {
                     self.after_on(delay, host, Local::Coordinator(term, Box::new(coordinator::Event::Timer)));
                 }
                 coordinator::Action::Seat(_) => {}
-                coordinator::Action::Resign => self.after(ms(1), Event::Log(log::Step::Resign(host, term))),
-                coordinator::Action::ResignTo(successor, turns) => {
-                    self.hosts[host].process.as_mut().expect("it has a coordinator").turns = turns;
+                coordinator::Action::Resign(successor) => {
+                    let turns = &mut self.hosts[host].process.as_mut().expect("it has a coordinator").turns;
+                    successor.iter().for_each(|successor| turns.note(successor));
                     self.resign_to(host, term, successor.as_ref().map(host_at));
                 }
             }

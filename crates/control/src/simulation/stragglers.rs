@@ -69,7 +69,7 @@ impl World {
             (machine.sync_began, machine.sync_took) = (ended, sync_takes);
         }
         let syncing_for = now - machine.sync_began;
-        let cores_taken_percent = 100 * machine.rivals / (machine.rivals + 1);
+        let cores_taken_percent = if machine.rivals > 0 { 100 - machine.running_percent } else { 0 };
         let figures = Measurements {
             cores_taken_percent,
             cores_idle_percent: (100 - cores_taken_percent).saturating_sub(machine.running_percent),
@@ -157,7 +157,7 @@ fn a_disk_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
 fn a_starved_machine_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
     let mut world = loaded(shape(8));
     let victim = (0..8).rfind(|host| world.log.leader != Some(*host)).unwrap();
-    world.machine(victim).rivals = 50;
+    (world.machine(victim).rivals, world.machine(victim).running_percent) = (50, 2);
     let took = world.time_until(|world| !world.is_member(victim));
     assert!(took < ms(2_500), "{took:?}");
 }

@@ -11,7 +11,6 @@ use repr::{Generation, Time};
 
 use super::faults::{Fault, run};
 use super::{Bug, HostId, Shape, World, host_at, ms};
-use crate::coordinator::Turns;
 use crate::membership::{Action, Call, Event, Membership, Report};
 use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator, ToMember};
 use crate::{Edit, Lease, NodeId, Outlook, Topology, Witnessed};

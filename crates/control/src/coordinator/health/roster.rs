@@ -1,4 +1,4 @@
-//! Which nodes are alive, and which are being kept out.
+//! The table of all that is known of each node: what it has published, whether it answers, and what is held against it.
 //!
 //! Silence and hearsay only ever cause a probe. A node is taken for dead when the coordinator's own probes go
 //! unanswered until it has been silent for [`min_silence_of_dead`], or its port refuses them. That wait grows by as
@@ -12,26 +12,21 @@ use std::time::Duration;
 use consensus::lateness::Lateness;
 use exchange::Address;
 
+use super::links::Breaks;
 use super::{headroom, stragglers};
-use crate::clock::{Every, HEARTBEAT, SILENCE, WINDOW, beats, min_silence_of_dead, time_limit};
+use crate::clock::{
+    Every, GOOD_STANDING, HEARTBEAT, MIN_SILENCE, SILENCE, UNFINISHED, WINDOW, beats, min_silence_of_dead, time_limit,
+};
 use crate::coordinator::Action;
 use crate::message::Status;
 use crate::topology::machines;
-use crate::{Backoff, Measurements, Member, Shed, Topology};
+use crate::{Backoff, Delay, Measurements, Member, Shed, Topology};
 
-/// A member that has caused no trouble for this long is forgiven.
-pub(in crate::coordinator) const GOOD_STANDING: Duration = Duration::from_secs(30);
 /// A ban is a multiple of this, by its offence.
-const BANS: Backoff = Backoff { min: Duration::from_secs(1), max: Duration::from_secs(64), forgiveness: GOOD_STANDING };
+const BANS: Backoff = Backoff { min: MIN_SILENCE, max: MIN_SILENCE.saturating_mul(64), forgiveness: GOOD_STANDING };
 /// A node that is shed returns once it has been well for this long. The least outlasts a [`crate::clock::CALM`], and the most
 /// lets a trouble that shows only under load cost a few seconds in every quarter of an hour.
 const PROBATION: Backoff = Backoff { min: beats(120), max: beats(120 << 6), forgiveness: beats(6000) };
-/// However long the last coordinator was silent before the election, it has a heartbeat's time to answer the new one.
-const MAX_HEAD_START: Duration = Duration::from_millis(800);
-/// A process that dies sooner than this after it was let in is probably crashing because of that.
-const MIN_USEFUL_MEMBERSHIP: Duration = Duration::from_secs(1);
-/// A node that is not a member is forgotten after this long without a word.
-const FORGET: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::coordinator) enum Health {
@@ -47,11 +42,13 @@ pub(in crate::coordinator) enum Offence {
     Died,
     Unfit(String),
     Stalled,
-    CutOffFrom(Vec<Address>),
+    /// With whether that showed before any tick was overdue, as a connection that is reset does.
+    CutOffFrom(Vec<Address>, bool),
 }
 
 pub(in crate::coordinator) struct Roster {
     contacts: BTreeMap<Address, Contact>,
+    pub breaks: Breaks,
     time_limit: Duration,
     min_silence_of_dead: Duration,
     lateness: Lateness,
@@ -79,6 +76,8 @@ struct Contact {
     ban: Option<(Duration, Offence)>,
     /// The latest that it has published, with when they came.
     measured: Option<(Duration, Measurements)>,
+    /// The time for which it has been among a few behind.
+    lag: Delay,
     /// Its last probation, and when it was last out.
     last_shed: Option<(Duration, Duration)>,
     /// While it is shed: when it was last unwell or silent, and when its disk was last failing.
@@ -92,13 +91,15 @@ impl Roster {
         let members = topology.map_or(&[][..], |topology| &topology.members);
         let contact = |member: &Member| {
             let led = topology.is_some_and(|topology| topology.coordinator == member.address);
-            let head_start = if led { predecessor_silence.min(MAX_HEAD_START) } else { Duration::ZERO };
+            // However long it was silent before the election, it has a heartbeat's time to answer.
+            let head_start = if led { predecessor_silence.min(MIN_SILENCE - HEARTBEAT) } else { Duration::ZERO };
             let doubtful = Contact { unanswered_since: Some(Duration::ZERO), head_start, ..Contact::default() };
             (member.address.clone(), Contact { member: Some(member.clone()), ..doubtful })
         };
         let contacts = members.iter().map(contact).collect();
         Self {
             contacts,
+            breaks: Breaks::default(),
             time_limit: time_limit(members.len()),
             min_silence_of_dead: min_silence_of_dead(members.len()),
             lateness: Lateness::default(),
@@ -113,12 +114,6 @@ impl Roster {
 
     pub fn silence_of_dead(&self, now: Duration) -> Duration {
         self.min_silence_of_dead + self.lateness.get(now)
-    }
-
-    /// Within this time a node that is told to ping a living one can connect to it and have its answer, even if
-    /// either pauses for nearly long enough to be taken for dead.
-    pub fn time_to_reach(&self, now: Duration) -> Duration {
-        self.time_limit + self.min_silence_of_dead + self.silence_of_dead(now)
     }
 
     /// If this process is starved, so probably are others.
@@ -149,6 +144,12 @@ impl Roster {
         self.contacts.get(&member.address).is_some_and(|contact| contact.member.as_ref() == Some(member))
     }
 
+    /// Whether this very process has answered the last probe, if it has had any.
+    pub fn has_answered(&self, member: &Member) -> bool {
+        self.contacts.get(&member.address).is_some_and(|it| it.unanswered_since.is_none())
+            && self.answer(&member.address).is_none_or(|status| status.member == *member)
+    }
+
     /// Asks a node whether it is there, unless it has just been asked and has yet to answer.
     pub fn probe(&mut self, now: Duration, address: &Address, out: &mut Vec<Action>) {
         let contact = self.contacts.entry(address.clone()).or_default();
@@ -167,13 +168,6 @@ impl Roster {
         let Some(contact) = self.contacts.get_mut(address) else { return };
         let probed_for = now - contact.unanswered_since.unwrap_or(now);
         contact.head_start = contact.head_start.max(SILENCE.saturating_sub(probed_for));
-    }
-
-    /// A greeting shows only that the node can send, so a stranger is probed before it is believed.
-    pub fn hello(&mut self, now: Duration, member: &Member, out: &mut Vec<Action>) {
-        if !self.is_member(member) || self.health(now, &member.address) != Health::Alive {
-            self.probe(now, &member.address, out);
-        }
     }
 
     pub fn answered(&mut self, now: Duration, asked: Duration, status: Status) {
@@ -228,7 +222,7 @@ impl Roster {
     }
 
     /// Whether this very process was shed, and has yet to be well for long enough.
-    pub fn is_on_probation(&self, now: Duration, topology: &Topology, member: &Member) -> bool {
+    fn is_on_probation(&self, now: Duration, topology: &Topology, member: &Member) -> bool {
         let is_serving = |(shed, contact): (&Shed, &Contact)| {
             // A slow node is better than too few copies, or than refusing writes.
             let is_needed = machines(&topology.members) < topology.copies as usize
@@ -253,7 +247,8 @@ impl Roster {
 
     pub fn beat(&mut self, now: Duration, out: &mut Vec<Action>) {
         let last_word = |contact: &Contact| contact.answer.as_ref().map(|(at, _)| *at).max(contact.unanswered_since);
-        self.contacts.retain(|_, it| it.member.is_some() || last_word(it).is_some_and(|at| now < at + FORGET));
+        self.breaks.forget(now);
+        self.contacts.retain(|_, it| it.member.is_some() || last_word(it).is_some_and(|at| now < at + 2 * BANS.max));
         let silence_of_dead = self.silence_of_dead(now);
         for (address, contact) in &mut self.contacts {
             // A member that is taken for dead but could not be evicted may come back without saying so.
@@ -273,10 +268,10 @@ impl Roster {
         self.contacts.get(address)?.answer.as_ref().map(|(_, status)| status)
     }
 
-    /// The last answer at a member's address, if it is from that very process, to a probe sent at `since` or later.
-    pub fn answer_since(&self, since: Duration, member: &Member) -> Option<&Status> {
-        let contact = self.contacts.get(&member.address).filter(|contact| contact.answer_asked >= since)?;
-        contact.answer.as_ref().map(|(_, status)| status).filter(|status| status.member == *member)
+    /// The answers of living nodes that are too new for what they say of links to be out of date.
+    pub fn recent_answers(&self, now: Duration) -> impl Iterator<Item = &Status> {
+        let is_recent = move |it: &&Status| now < self.contacts[&it.member.address].answer_asked + self.time_limit;
+        self.present(now).filter(is_recent)
     }
 
     /// The last answers of the members that are not dead, and of the other nodes that have just answered.
@@ -299,6 +294,26 @@ impl Roster {
             .collect()
     }
 
+    /// Charges the `laggards` for a `period` of the step that is `overdue` by so much. Those that have had enough are banned.
+    ///
+    /// The ends of a cut link are behind too. So a node's time counts from the roll call that finds it behind, and from
+    /// the tick's opening only if it reaches every member. Even then half must be its own, as one is always the last.
+    pub fn charge(&mut self, now: Duration, laggards: &[Address], period: Duration, overdue: Duration) {
+        let members = Vec::from_iter(self.contacts.values().filter_map(|it| Some(it.member.as_ref()?.address.clone())));
+        for (address, contact) in &mut self.contacts {
+            contact.lag = contact.lag.after(period, if laggards.contains(address) { period } else { Duration::ZERO });
+        }
+        for laggard in laggards {
+            let Some(contact) = self.contacts.get_mut(laggard) else { continue };
+            let reaches_all = |it: &Status| members.iter().all(|peer| peer == laggard || it.reached.contains_key(peer));
+            let is_alone = overdue >= UNFINISHED && contact.answer.as_ref().is_some_and(|(_, it)| reaches_all(it));
+            if contact.lag.get() >= if is_alone { UNFINISHED / 2 } else { UNFINISHED } {
+                contact.lag = Delay::default();
+                self.ban(now, laggard, Offence::Stalled);
+            }
+        }
+    }
+
     pub fn ban(&mut self, now: Duration, address: &Address, offence: Offence) {
         let Some(contact) = self.contacts.get_mut(address) else { return };
         if contact.ban.as_ref().is_some_and(|(until, _)| now < *until) {
@@ -306,55 +321,63 @@ impl Roster {
         }
         let step = BANS.next(now, contact.ban_step.map(|last| (last, contact.admitted)));
         contact.ban_step.take_if(|_| step == BANS.min);
-        // A death that is seen at once costs the others little, and the node is worth more in than out.
-        if matches!(offence, Offence::Died) && contact.refused && now >= contact.admitted + MIN_USEFUL_MEMBERSHIP {
+        // A death that is seen at once costs the others little, and the node is worth more in than out. But one that
+        // dies just after it was let in is probably crashing because of that.
+        if matches!(offence, Offence::Died) && contact.refused && now >= contact.admitted + MIN_SILENCE {
             return contact.ban = Some((now, offence));
         }
         let length = match offence {
             // A restart or two is ordinary, and should cost no more than it must.
             Offence::Died => Duration::from_secs(step.as_secs() / 4),
-            Offence::CutOffFrom(_) => 2 * step,
+            // Trying again costs no more than that did, so it need be no rarer than after a death.
+            Offence::CutOffFrom(_, true) => (2 * step).min(BANS.max / 4),
+            Offence::CutOffFrom(_, false) => 2 * step,
             Offence::Unfit(_) | Offence::Stalled => 8 * step,
         };
         contact.ban_step = Some(step);
         contact.ban = Some((now + length.min(BANS.max), offence));
     }
 
-    /// A node stays out while its disk is slow, or it can't reach the members that it was cut off from.
-    pub fn is_banned(&self, now: Duration, status: &Status) -> bool {
-        let Some(contact) = self.contacts.get(&status.member.address) else { return false };
-        if self.has_worse_disk(status) && contact.member.is_none() {
-            return true;
-        }
-        let Some((until, offence)) = &contact.ban else { return false };
-        let unreached = |peer: &Address| {
-            self.contacts.get(peer).is_some_and(|peer| peer.member.is_some()) && !status.reached.contains(peer)
+    /// Whether a node is banned or on probation, or has yet to reach the members that it was cut off from.
+    pub fn keeps_out(&self, now: Duration, topology: &Topology, status: &Status) -> bool {
+        let unreached = |peer: &Address| topology.node_at(peer).is_some() && !status.reached.contains_key(peer);
+        let is_banned = match self.ban_of(&status.member.address) {
+            Some((until, _)) if now < *until => true,
+            Some((_, Offence::CutOffFrom(peers, _))) => !self.is_member(&status.member) && peers.iter().any(unreached),
+            _ => false,
         };
-        let cut_off = matches!(offence, Offence::CutOffFrom(peers) if peers.iter().any(unreached));
-        now < *until || (cut_off && contact.member.is_none())
+        is_banned || self.is_on_probation(now, topology, &status.member)
     }
 
-    /// Whether a node would hold ticks up, whoever the other members were.
-    pub fn is_unwell(&self, now: Duration, status: &Status) -> bool {
-        let ban = self.contacts.get(&status.member.address).and_then(|contact| contact.ban.as_ref());
-        let is_at_fault = matches!(ban, Some((until, Offence::Unfit(_) | Offence::Stalled)) if now < *until);
-        is_at_fault || self.has_worse_disk(status)
+    /// Whether a node has lately held ticks up in a way that it would whoever the other members were.
+    pub fn is_at_fault(&self, now: Duration, status: &Status) -> bool {
+        matches!(self.ban_of(&status.member.address), Some((until, Offence::Unfit(_) | Offence::Stalled)) if now < *until)
     }
 
-    /// Why a node is not a member, as a clause, and whom it must reach to become one.
-    pub fn explain_absence(&self, address: &Address) -> (String, Vec<Address>) {
-        let reason = match self.contacts.get(address).and_then(|contact| contact.ban.as_ref()) {
-            Some((_, Offence::CutOffFrom(peers))) => {
-                let names: Vec<_> = peers.iter().map(Address::to_string).collect();
-                return (format!("it can't reach {}", names.join(", ")), peers.clone());
+    fn ban_of(&self, address: &Address) -> Option<&(Duration, Offence)> {
+        self.contacts.get(address)?.ban.as_ref()
+    }
+
+    /// Why a node is not a member, as a clause, and whom it must reach to become one. The clause is empty if nothing is against it.
+    pub fn explain_absence(&self, now: Duration, address: &Address) -> (String, Vec<Address>) {
+        let is_member = |peer: &&Address| self.contacts.get(*peer).is_some_and(|it| it.member.is_some());
+        let missed = self.answer(address).into_iter().flat_map(|status| &status.findings.missed);
+        let mut peers = Vec::from_iter(missed.filter(is_member).cloned());
+        let ban = self.ban_of(address);
+        if let Some((_, Offence::CutOffFrom(cut_from, _))) = ban {
+            peers.clone_from(cut_from);
+        }
+        let reason = match ban.filter(|(until, _)| now <= *until) {
+            _ if !peers.is_empty() => {
+                &format!("it can't reach {}", Vec::from_iter(peers.iter().map(Address::to_string)).join(", "))
             }
             _ if self.answer(address).is_some_and(|status| self.has_worse_disk(status)) => "its disk is too slow",
-            None => "",
             Some((_, Offence::Died)) => "it did not answer",
             Some((_, Offence::Stalled)) => "it kept the others waiting",
             Some((_, Offence::Unfit(reason))) => reason,
+            Some((_, Offence::CutOffFrom(..))) | None => "",
         };
-        (reason.into(), Vec::new())
+        (reason.into(), peers)
     }
 }
 

@@ -70,12 +70,12 @@ pub(super) fn symptoms(node: &Measurements, median: &Measurements) -> impl Itera
 }
 
 /// The time that a node has cost the ticks by its `slowness`, and the others have not.
-fn cost(slowness: Slowness, node: &Measurements, median: &Measurements, stood_still: Duration) -> Duration {
+fn cost(slowness: Slowness, node: &Measurements, median: &Measurements, tick_age: Duration) -> Duration {
     let delay: fn(Delays) -> Delay = match slowness {
         Slowness::Pausing { .. } => |it| it.pauses,
         Slowness::SlowDisk { .. } => |it| it.disk,
         Slowness::Distant { .. } => |it| it.link,
-        Slowness::ShortOfCores { taken_percent } if taken_percent >= STARVED_PERCENT => return stood_still,
+        Slowness::ShortOfCores { taken_percent } if taken_percent >= STARVED_PERCENT => return tick_age,
         Slowness::ShortOfCores { .. } => return Duration::ZERO,
     };
     let own = delay(node.delays);
@@ -84,7 +84,7 @@ fn cost(slowness: Slowness, node: &Measurements, median: &Measurements, stood_st
 
 /// The members to shed, and all that hold ticks up, the worst first.
 pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<Straggler>) {
-    let Situation { now, topology, are_ticks_late, stood_still, .. } = *situation;
+    let Situation { now, topology, are_ticks_late, tick_age, .. } = *situation;
     let (measured, patience) = (roster.measured_members(now, topology), roster.silence_of_dead(now));
     let Some(median) = median(&measured) else { return Default::default() };
     let has_failed = |slowness: Slowness, cost: Duration, own: &Measurements| {
@@ -92,7 +92,7 @@ pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<S
     };
     let diagnose = |(node, own): (_, &Option<Measurements>)| {
         let own = own.as_ref()?;
-        let with_cost = symptoms(own, &median).map(|slowness| (slowness, cost(slowness, own, &median, stood_still)));
+        let with_cost = symptoms(own, &median).map(|slowness| (slowness, cost(slowness, own, &median, tick_age)));
         let (slowness, cost) = with_cost.min_by_key(|(_, cost)| std::cmp::Reverse(*cost))?;
         let (lacks_cores, has_failed) =
             (matches!(slowness, Slowness::ShortOfCores { .. }), has_failed(slowness, cost, own));

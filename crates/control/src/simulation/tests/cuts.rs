@@ -341,7 +341,7 @@ fn a_slow_member_is_not_shed_in_favour_of_nodes_that_cannot_reach_each_other() {
 }
 
 #[test]
-fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are_over() {
+fn a_coordinator_whose_members_load_in_vain_makes_way() {
     let mut world = World::new(109_876, Shape { fan_out: 16, ..shape(6) }, None);
     world.log.voters = Vec::from_iter(0..6);
     world.await_repair(ms(30_000)).unwrap();
@@ -349,9 +349,8 @@ fn a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are
     // Nodes 0, 2, 3 and 5 could go on, but node 4 reaches neither 2 nor 3.
     world.cut(|from, to| [[1, 3], [2, 4], [3, 4], [1, 5]].contains(&[from.min(to), from.max(to)]), FOR_EVER);
     world.run_for(ms(500)).unwrap();
-    let turns = Turns::after_hasty_ones(world.log.ledger.committed);
     for process in world.hosts.iter_mut().filter_map(|host| host.process.as_mut()) {
-        (process.turns, process.coordinator) = (turns.clone(), None);
+        process.coordinator = None;
     }
     world.log.successor = Some(4);
     assert!(commits_within(&mut world, 300), "{}", world.story.join("\n"));
