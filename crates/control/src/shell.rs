@@ -403,8 +403,7 @@ impl Shell {
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
             coordinator::Action::Resign(None) => self.log.resign(lead.term),
             coordinator::Action::Resign(Some(successor)) => {
-                // That is its turn, even if it can't be elected.
-                self.turns.lock().note(&successor);
+                self.turns.lock().offer(&successor);
                 self.log.resign_to(lead.term, successor);
             }
         }

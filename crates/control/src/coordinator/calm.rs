@@ -54,6 +54,14 @@ impl Calm {
     }
 }
 
+#[cfg(test)]
+impl super::Coordinator {
+    /// For the simulation to plant mistakes with.
+    pub fn pretend_to_have_waited(&mut self, waited: Duration) {
+        self.calm.waited = waited;
+    }
+}
+
 /// Whether even a repair should wait. It does so only for the backlog of the last failure, which it would lengthen.
 pub(super) fn is_young(now: Duration, run: &Run) -> bool {
     let life = LIFE_A_MEMBER * run.topology().members.len().saturating_sub(MANY_MEMBERS) as u32;

@@ -314,7 +314,7 @@ impl Coordinator {
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if run.decided(awake, &self.ledger) {
-                    self.roster.breaks.committed(&topology);
+                    self.roster.breaks.forgive(|ends| ends.iter().all(|end| topology.members.contains(end)));
                     self.concerns.stall.tried.clear();
                     self.committed_at = awake;
                 }
@@ -326,6 +326,11 @@ impl Coordinator {
             }
             return;
         }
+        // An end that is let in has shown that it reaches the other. Were the cut held against it, it would go again at once.
+        let is_new = |end: &Member| last.topology.as_ref().is_some_and(|last| !last.members.contains(end));
+        self.roster
+            .breaks
+            .forgive(|ends| ends.iter().all(|end| topology.members.contains(end)) && ends.iter().any(is_new));
         self.roster.begin(awake, &topology);
         self.concerns.begin();
         self.to_shed.clear();

@@ -9,7 +9,9 @@ use std::time::Duration;
 use exchange::Address;
 use repr::HashRange;
 
-use super::health::{self, Health, Lead, Offence, Situation, Verdict, has_in_sync_replica, holders, includes, sorted};
+use super::health::{
+    self, Aim, Health, Lead, Offence, Situation, Verdict, has_in_sync_replica, holders, includes, sorted,
+};
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase, calm};
 use crate::clock::{DATA_WAIT, GOOD_STANDING, MIN_SILENCE, OVERDUE_TICK, WINDOW, beats};
@@ -58,7 +60,9 @@ impl Concerns {
 
     /// Whether the generation can't go on, though its members may all be there.
     fn want_retry(&self, now: Duration) -> bool {
-        (!self.broken.is_empty() || !self.unfit.is_empty() || self.stall.is_hopeless()) && now >= self.next_retry
+        (!self.broken.is_empty() || !self.unfit.is_empty() || self.stall.is_hopeless())
+            && now >= self.next_retry
+            && !self.stall.is_loading
     }
 
     /// The gap between generations that only try again doubles while the trouble lasts.
@@ -137,7 +141,11 @@ impl Coordinator {
         if !is_cold_start && verdict.members.iter().any(is_unprepared) {
             verdict = health::judge(&self.roster, &self.situation(now, topology, true));
         }
-        self.concerns.stall.tried.retain(|_| verdict.is_promising);
+        if verdict.aim == Aim::Wait && !self.concerns.stall.tried.is_empty() && matches!(verdict.lead, Lead::Keep) {
+            self.concerns.stall.tried.clear();
+            return self.take_verdict(now, topology, out);
+        }
+        self.concerns.stall.is_loading = verdict.aim == Aim::Load && verdict.members == topology.members;
         self.to_shed = std::mem::take(&mut verdict.shed);
         if let Phase::Running(run) = &mut self.phase {
             run.report_stragglers(&verdict.stragglers);

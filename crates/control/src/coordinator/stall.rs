@@ -40,6 +40,8 @@ pub(super) struct Stall {
     /// Likewise, what each has no memory for.
     too_large: BTreeMap<Address, (Duration, Vec<HashRange>)>,
     lacking_since: Option<Duration>,
+    /// Whether the members have been brought together only to load what they can.
+    pub is_loading: bool,
     /// The members of each generation that has waited for data in vain, since the last commit or the last round of tries.
     pub tried: BTreeSet<BTreeSet<Incarnation>>,
 }
@@ -98,8 +100,10 @@ impl Stall {
         // Nodes repeat that data is missing for as long as it is.
         self.missing.retain(|_, (at, _)| recovering && now < *at + WINDOW);
         self.too_large.retain(|_, (at, _)| recovering && now < *at + WINDOW);
-        self.lacking_since = self.lacking_since.or(Some(now)).filter(|_| self.lacks_data());
+        self.lacking_since = self.lacking_since.or(Some(now)).filter(|_| self.is_loading || self.lacks_data());
         if self.lacking_since.is_some_and(|since| now >= since + DATA_WAIT) {
+            // Those that have lacked data before may have it now.
+            self.tried.retain(|_| !self.is_loading);
             self.tried.insert(topology.members.iter().map(|member| member.incarnation).collect());
         }
         if awaited.is_none() && self.hung_at.is_none_or(|at| now >= at + GOOD_STANDING) {

@@ -31,6 +31,8 @@ pub(super) enum Fault {
     SwapDisk(HostId, Box<Disk>),
     Damage(HostId),
     SlowDisk(HostId, Duration),
+    /// Other threads want its cores.
+    Rivals(HostId, u32),
     Noise(f64),
 }
 
@@ -80,7 +82,7 @@ impl World {
         let other = self.rng.random_range(0..self.hosts.len());
         let longest = ms([300, 4000, 20_000][self.rng.random_range(0..3)]);
         let lasts = self.up_to(longest);
-        match self.rng.random_range(0..19) {
+        match self.rng.random_range(0..23) {
             0 | 1 => self.crash(|it| it == host, true, lasts),
             2 | 3 => {
                 let a_machine = self.shape.nodes_a_machine;
@@ -109,6 +111,16 @@ impl World {
             15 => self.hosts[bad_clock].clock_error_ms = self.rng.random_range(-3_600_000..3_600_000),
             16 => self.destroy_two_disks(host, other)?,
             17 => self.roll_back_beside_a_voter_that_is_behind(lasts),
+            19 => self.views_behind_until = self.now + lasts,
+            20 => (self.wants_checkpoints, self.checkpoint_takes) = (other % 2 == 0, lasts.min(ms(4000))),
+            21 => {
+                self.fault(ms(0), Fault::Rivals(host, 3));
+                self.fault(lasts, Fault::Rivals(host, 0));
+            }
+            22 => (0..self.hosts.len()).for_each(|host| {
+                self.fault(ms(0), Fault::SlowDisk(host, lasts / 10));
+                self.fault(lasts, Fault::SlowDisk(host, ms(3)));
+            }),
             _ if self.is_running(host) => self.drain(host, other, false)?,
             _ => self.start(host),
         }
@@ -154,6 +166,7 @@ impl World {
             }
             Fault::SwapDisk(..) | Fault::Damage(_) => {}
             Fault::SlowDisk(host, takes) => self.hosts[host].sync_takes = takes,
+            Fault::Rivals(host, rivals) => self.hosts[host].machine_state.crowd(rivals),
             Fault::Noise(noise) => self.noise = noise,
         }
         Ok(())

@@ -56,6 +56,7 @@ impl World {
             hoped.into_iter().for_each(|event| self.after_on(ms(0), host, Local::Coordinator(term, Box::new(event))));
         }
         if term == self.log.term {
+            self.judge_proposal(&command);
             self.log.proposed.push_back(command);
             let delay = self.up_to(ms(4)) + self.hosts[host].sync_takes.min(ms(500));
             self.after(delay, Event::Log(Step::Replicate(term)));
@@ -150,6 +151,7 @@ impl World {
     }
 
     fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
+        self.unrest.harm.take().map_or(Ok(()), Err)?;
         let before = self.log.ledger.topology.clone();
         let reply = self.log.ledger.apply(command.clone()).map(|_| self.log.ledger.clone());
         if reply.is_some() {

@@ -4,6 +4,7 @@
 //! work and disk in [`node`] and [`disk`]. [`history`] checks safety as things happen, and [`faults`] checks that
 //! the cluster repairs itself once the faults stop. Nothing depends on anything but the seed, so a run replays exactly.
 
+mod calm;
 mod capacity;
 mod disk;
 mod faults;
@@ -60,6 +61,21 @@ enum Bug {
     UncheckedDisk,
     /// Ticks follow the coordinator's own clock.
     OneClock,
+    /// Plans wait for checkpoints, but not for late ticks.
+    PlansAmongLateTicks,
+    PlansDuringCheckpoints,
+    /// Votes don't say that views are behind.
+    HiddenViewLag,
+    /// Plans wait for calm, however long that takes.
+    EndlessWait,
+    /// A node takes its wait for cores for a pause.
+    CoresAsPauses,
+    /// A node speaks of a sync only once it has ended.
+    FinishedSyncsOnly,
+    /// A node holds its own other syncs against its disk.
+    QueueAsSlowDisk,
+    /// A node's answer to a ping does not say whom it misses.
+    NoHearsay,
 }
 
 /// The cluster to simulate.
@@ -134,6 +150,9 @@ struct World {
     fetching_takes: Duration,
     /// Whether members ask for one checkpoint after another.
     wants_checkpoints: bool,
+    /// For all members to be done with one.
+    checkpoint_takes: Duration,
+    views_behind_until: Duration,
     /// For a node to give up on a link that carries nothing.
     link_report_takes: Duration,
     /// For a large edit of the catalog to reach the last host.
@@ -162,6 +181,7 @@ struct World {
     max_loaded_bytes: u64,
     log: Log,
     history: History,
+    unrest: calm::Unrest,
     /// The faults and generations so far, to explain a failure.
     story: Vec<String>,
 }
@@ -198,6 +218,8 @@ impl World {
             loading_takes: Duration::ZERO,
             fetching_takes: Duration::ZERO,
             wants_checkpoints: false,
+            checkpoint_takes: Duration::ZERO,
+            views_behind_until: Duration::ZERO,
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,
@@ -216,6 +238,7 @@ impl World {
             max_loaded_bytes: u64::MAX,
             log: Log::new((0..shape.nodes).step_by(shape.nodes_a_machine).take(3)),
             history: History::default(),
+            unrest: calm::Unrest::default(),
             story: Vec::new(),
         };
         (0..shape.nodes).for_each(|host| world.start(host));
@@ -341,7 +364,10 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: HostId, to: HostId, message: Message) {
+    fn send(&mut self, from: HostId, to: HostId, mut message: Message) {
+        if let (true, Message::Member(ToMember::Pong { findings, .. })) = (self.has(Bug::NoHearsay), &mut message) {
+            findings.missed.clear();
+        }
         if from == to {
             return self.after(Duration::ZERO, Event::Message(to, message));
         }
@@ -391,6 +417,12 @@ impl World {
             return Ok(());
         };
         let term = *term;
+        match self.bug {
+            Some(Bug::PlansAmongLateTicks) => coordinator.pretend_to_have_waited(ms(20_000)),
+            Some(Bug::PlansDuringCheckpoints) => coordinator.pretend_to_have_waited(ms(40_000)),
+            Some(Bug::EndlessWait) => coordinator.pretend_to_have_waited(ms(0)),
+            _ => {}
+        }
         for action in coordinator.on(now, event) {
             match action {
                 coordinator::Action::Send(to, message) => self.send(host, host_at(&to), message),
@@ -403,7 +435,7 @@ impl World {
                 coordinator::Action::Seat(_) => {}
                 coordinator::Action::Resign(successor) => {
                     let turns = &mut self.hosts[host].process.as_mut().expect("it has a coordinator").turns;
-                    successor.iter().for_each(|successor| turns.note(successor));
+                    successor.iter().for_each(|successor| turns.offer(successor));
                     self.resign_to(host, term, successor.as_ref().map(host_at));
                 }
             }

@@ -260,6 +260,11 @@ impl World {
             self.soon(5, host, topology.generation, Step::Round);
         }
         let mut vote = Vote { updates: self.rng.random_range(0..5000), ..Vote::default() };
+        let checkpoints = self.log.ledger.checkpoints;
+        let is_saving = open.time.0 < checkpoints.target.0 + self.checkpoint_takes.as_millis() as u64;
+        vote.checkpoint.done = is_saving.then_some(checkpoints.saved);
+        vote.are_views_behind = self.now < self.views_behind_until && !self.has(Bug::HiddenViewLag);
+        vote.updates *= u64::from(self.clients_in < u32::MAX);
         vote.checkpoint.wanted_after = self.wants_checkpoints.then_some(self.log.ledger.checkpoints.saved);
         self.report(host, topology, Report::Vote(open.time, vote))
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::faults::Fault;
-use super::tests::{settled, shape};
-use super::{Checked, Event, HostId, Shape, World, ms};
+use super::tests::{assert_holds_unless, settled, shape};
+use super::{Bug, Checked, Event, HostId, Shape, World, ms};
 use crate::clock::BEAT;
 use crate::membership::Sample;
 use crate::{Measurements, Remedy, Space, membership};
@@ -17,12 +17,16 @@ const STEPS_A_TICK: u32 = 8;
 pub(super) struct Machine {
     pub send_delay: Duration,
     /// The CPU time of a round.
-    work: Duration,
+    pub work: Duration,
     running_percent: u32,
     /// How many other threads want each core.
-    rivals: u32,
+    pub rivals: u32,
+    /// How many of its own syncs each one waits behind.
+    queued_syncs: u32,
+    /// When it was last slow for another reason than its cores.
+    pub troubled_at: Option<Duration>,
     memory: Space,
-    beat_at: Duration,
+    beat_at: Option<Duration>,
     /// Its disk is taken to sync all the time. This is when it last began to, and how long the sync before took.
     sync_began: Duration,
     sync_took: Duration,
@@ -35,8 +39,10 @@ impl Default for Machine {
             work: Duration::ZERO,
             running_percent: 30,
             rivals: 0,
+            queued_syncs: 0,
+            troubled_at: None,
             memory: Space { used_bytes: GIB, spare_bytes: 2 * GIB },
-            beat_at: Duration::ZERO,
+            beat_at: None,
             sync_began: Duration::ZERO,
             sync_took: Duration::ZERO,
         }
@@ -47,6 +53,10 @@ impl Machine {
     pub fn heal(&mut self) {
         self.send_delay = Duration::ZERO;
         self.rivals = 0;
+    }
+
+    pub fn crowd(&mut self, rivals: u32) {
+        (self.rivals, self.work) = (rivals, self.work.max(ms(50 * u64::from(rivals))));
     }
 
     pub fn round_takes(&self) -> Duration {
@@ -61,28 +71,36 @@ impl World {
         let started = now - self.clocks(host).uptime;
         let sync_takes = self.hosts[host].sync_takes;
         let refuses_replicas = self.hosts[host].process.as_ref().is_some_and(|it| now < it.refuses_replicas_until);
-        let machine = &mut self.hosts[host].machine_state;
-        let last_beat = std::mem::replace(&mut machine.beat_at, now).max(started);
+        let (bug, machine) = (self.bug, &mut self.hosts[host].machine_state);
+        let last_beat = machine.beat_at.replace(now).unwrap_or(now).max(started);
         machine.sync_began = machine.sync_began.max(started);
         if now >= machine.sync_began + sync_takes {
             let ended = (machine.sync_began + sync_takes).max(now.saturating_sub(sync_takes.min(BEAT)));
             (machine.sync_began, machine.sync_took) = (ended, sync_takes);
         }
-        let syncing_for = now - machine.sync_began;
+        let syncing_for = if bug == Some(Bug::FinishedSyncsOnly) { ms(0) } else { now - machine.sync_began };
+        let served = if bug == Some(Bug::QueueAsSlowDisk) { 1 } else { 1 + machine.queued_syncs };
+        let mut paused = now.saturating_sub(last_beat + BEAT);
+        if paused.max(sync_takes).max(machine.send_delay) >= BEAT {
+            machine.troubled_at = Some(now);
+        }
+        if bug == Some(Bug::CoresAsPauses) {
+            paused += BEAT * machine.rivals;
+        }
         let cores_taken_percent = if machine.rivals > 0 { 100 - machine.running_percent } else { 0 };
         let figures = Measurements {
             cores_taken_percent,
             cores_idle_percent: (100 - cores_taken_percent).saturating_sub(machine.running_percent),
-            sync_ms: machine.sync_took.max(syncing_for).as_millis() as u32,
+            sync_ms: (machine.sync_took.max(syncing_for) / served).as_millis() as u32,
             memory: machine.memory,
             refuses_replicas,
             ..Measurements::default()
         };
-        let (figures, paused) = (self.with_sizes(host, figures), now.saturating_sub(last_beat + BEAT));
+        let figures = self.with_sizes(host, figures);
         self.tell(host, membership::Event::Measured(Sample { figures, paused, syncing_for }))
     }
 
-    fn machine(&mut self, host: HostId) -> &mut Machine {
+    pub(super) fn machine(&mut self, host: HostId) -> &mut Machine {
         &mut self.hosts[host].machine_state
     }
 
@@ -118,7 +136,7 @@ const TROUBLES: [Trouble; 4] =
     [Trouble::Pauses { for_ms: 400, every_ms: 500 }, Trouble::Distant, Trouble::SlowDisk, Trouble::Rivals];
 
 /// A cluster whose rounds take a tenth of a second.
-fn loaded(shape: Shape) -> World {
+pub(super) fn loaded(shape: Shape) -> World {
     let mut world = settled(shape);
     (0..shape.nodes).for_each(|host| world.machine(host).work = ms(100));
     world.run_for(ms(3_000)).unwrap();
@@ -127,13 +145,13 @@ fn loaded(shape: Shape) -> World {
 
 #[test]
 fn any_straggler_is_shed_within_seconds_stays_out_while_it_is_slow_and_returns_when_it_is_well() {
-    for trouble in TROUBLES {
+    for trouble in TROUBLES.into_iter().filter(|trouble| !matches!(trouble, Trouble::Rivals)) {
         for victim in 0..8 {
             let mut world = loaded(shape(8));
             world.afflict(victim, trouble);
             let took = world.time_until(|world| !world.is_member(victim) && world.log.leader != Some(victim));
             println!("{trouble:?} on node {victim}: {took:?}");
-            assert!(took < ms(8_000), "{trouble:?} on node {victim} took {took:?}");
+            assert!(took < ms(5_000), "{trouble:?} on node {victim} took {took:?}");
             world.run_for(ms(10_000)).unwrap();
             assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?} on node {victim}");
             assert!(world.outlook(victim).waiting.unwrap().contains("held ticks up"));
@@ -145,12 +163,31 @@ fn any_straggler_is_shed_within_seconds_stays_out_while_it_is_slow_and_returns_w
 }
 
 #[test]
-fn a_disk_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
-    let mut world = loaded(shape(8));
-    let victim = (0..8).rfind(|host| world.log.leader != Some(*host)).unwrap();
-    world.hosts[victim].sync_takes = ms(4_000);
-    let took = world.time_until(|world| !world.is_member(victim));
-    assert!(took < ms(2_500), "{took:?}");
+fn a_disk_that_stalls_the_ticks_is_shed_as_soon_as_a_dead_machine_would_be() {
+    for sync_ms in [800, 4_000] {
+        assert_holds_unless(Bug::FinishedSyncsOnly, |bug| {
+            let mut world = World { bug, ..loaded(shape(8)) };
+            let victim = (0..8).rfind(|host| world.log.leader != Some(*host)).unwrap();
+            world.hosts[victim].sync_takes = ms(sync_ms);
+            world.run_for(ms(1_600))?;
+            if world.is_member(victim) { Err(format!("a disk of {sync_ms} ms stayed")) } else { Ok(()) }
+        });
+    }
+}
+
+#[test]
+fn a_node_that_queues_its_own_syncs_on_a_disk_like_the_others_stays() {
+    assert_holds_unless(Bug::QueueAsSlowDisk, |bug| {
+        for sync_ms in [50, 250, 500, 1_000] {
+            let mut world = World { bug, ..loaded(shape(8)) };
+            world.hosts.iter_mut().for_each(|host| host.sync_takes = ms(sync_ms));
+            (world.hosts[5].sync_takes, world.machine(5).queued_syncs) = (ms(5 * sync_ms), 4);
+            if world.count_during(ms(20_000)).0 > 0 {
+                return Err(world.story.join("\n"));
+            }
+        }
+        Ok(())
+    });
 }
 
 #[test]
@@ -163,12 +200,14 @@ fn a_starved_machine_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it(
 }
 
 #[test]
-fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
-    for (workers, is_kept) in [(1, false), (16, true)] {
-        let mut world = loaded(Shape { workers, ..shape(8) });
-        world.afflict(7, Trouble::Rivals);
-        world.run_for(ms(20_000)).unwrap();
-        assert_eq!(world.is_member(7), is_kept, "with {workers} workers a node");
+fn machines_that_lack_cores_in_turn_are_named_and_cost_no_generation() {
+    let mut world = loaded(shape(8));
+    for host in (0..30).map(|turn| turn * 3 % 8) {
+        world.afflict(host, Trouble::Rivals);
+        let (generations, ticks) = world.count_during(ms(20_000));
+        assert!(generations == 0 && ticks >= 20, "{generations} generations, {ticks} ticks");
+        assert_eq!(world.remedy_for(host), Some(Remedy::KeptForCost));
+        world.machine(host).heal();
     }
 }
 
@@ -185,12 +224,15 @@ fn among_hundreds_of_nodes_those_that_return_one_by_one_join_together() {
 }
 
 #[test]
-fn one_stall_is_forgiven_but_one_every_ten_seconds_is_not() {
+fn stalls_are_forgiven_while_views_stay_fresh_and_frequent_ones_are_not() {
     let mut world = loaded(shape(8));
-    world.inflict(Fault::Pause(5, ms(800))).unwrap();
-    assert_eq!(world.count_during(ms(120_000)).0, 0);
     world.afflict(5, Trouble::Pauses { for_ms: 800, every_ms: 10_000 });
-    assert!(world.time_until(|world| !world.is_member(5)) < ms(25_000));
+    for _ in 0..120 {
+        assert!(matches!(world.count_during(ms(1_500)), (0, 1..)));
+    }
+    let mut world = loaded(shape(8));
+    world.afflict(5, Trouble::Pauses { for_ms: 800, every_ms: 2_500 });
+    assert!(world.time_until(|world| !world.is_member(5)) < ms(10_000));
     assert_eq!(world.count_during(ms(300_000)).0, 0);
 }
 
@@ -270,11 +312,13 @@ fn a_disk_that_goes_on_hanging_after_a_stall_that_all_shared_is_evicted() {
 
 #[test]
 fn a_node_that_leaves_a_tick_unfinished_is_evicted_after_about_six_seconds() {
-    let mut world = loaded(shape(3));
-    let member = (world.log.leader.unwrap() + 1) % 3;
-    world.machine(member).work = ms(100_000);
-    let took = world.time_until(|world| !world.is_member(member));
-    assert!((ms(5_500)..ms(7_000)).contains(&took), "it was evicted after {took:?}");
+    for nodes in [3, 40] {
+        let mut world = loaded(shape(nodes));
+        let member = (world.log.leader.unwrap() + 1) % nodes;
+        world.machine(member).work = ms(100_000);
+        let took = world.time_until(|world| !world.is_member(member));
+        assert!((ms(5_500)..ms(7_000)).contains(&took), "it was evicted after {took:?}, among {nodes}");
+    }
 }
 
 #[test]
@@ -301,16 +345,16 @@ fn the_owner_of_a_hot_key_is_not_mistaken_for_a_slow_machine() {
 }
 
 #[test]
-fn overload_sheds_no_node_for_its_queues_but_one_that_leaves_the_others_idle_is_shed() {
+fn overload_sheds_no_node_for_its_queues_or_its_cores_but_a_slow_disk_or_link_still_goes() {
     for trouble in [Trouble::Distant, Trouble::SlowDisk] {
         let mut world = loaded(shape(8));
-        for host in 0..8 {
-            *world.machine(host) = Machine { work: ms(400), running_percent: 85, ..Machine::default() };
-        }
-        world.run_for(ms(3_000)).unwrap();
+        (0..8).for_each(|host| (world.machine(host).work, world.machine(host).running_percent) = (ms(400), 60));
+        // One has no idle time and is slow to answer, one has a queue at its disk, and one is on a crowded host.
+        (world.machine(2).running_percent, world.machine(2).send_delay) = (100, ms(50));
+        (world.hosts[3].sync_takes, world.machine(3).queued_syncs) = (ms(450), 8);
+        (world.machine(4).running_percent, world.machine(4).rivals) = (30, 1);
+        assert_eq!(world.count_during(ms(120_000)).0, 0, "{}", world.story.join("\n"));
         world.afflict(5, trouble);
-        assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?}");
-        (0..8).for_each(|host| world.machine(host).running_percent = 50);
         assert!(world.time_until(|world| !world.is_member(5)) < ms(8_000), "{trouble:?}");
     }
 }
@@ -405,13 +449,14 @@ fn every_promise_holds_when_other_faults_strike_beside_a_straggler() {
 }
 
 #[test]
-fn among_saturated_machines_a_few_bad_seconds_are_forgiven_but_a_lasting_trouble_is_not() {
+fn among_saturated_machines_a_bad_moment_is_forgiven_but_a_lasting_trouble_is_not() {
     let mut world = loaded(shape(8));
-    for host in 0..8 {
-        *world.machine(host) = Machine { work: ms(100), running_percent: 5, rivals: 3, ..Machine::default() };
-    }
-    world.run_for(ms(3_000)).unwrap();
+    (0..8).for_each(|host| (world.machine(host).rivals, world.machine(host).running_percent) = (3, 5));
+    assert_eq!(world.count_during(ms(30_000)).0, 0);
     world.afflict(5, Trouble::SlowDisk);
+    world.run_for(ms(700)).unwrap();
+    world.hosts[5].sync_takes = ms(3);
     assert_eq!(world.count_during(ms(8_000)).0, 0);
-    assert!(world.time_until(|world| !world.is_member(5)) < ms(10_000));
+    world.afflict(5, Trouble::SlowDisk);
+    assert!(world.time_until(|world| !world.is_member(5)) < ms(3_000));
 }

@@ -63,6 +63,9 @@ fn each_planted_bug_is_caught() {
         (Bug::ForgetfulFormerHolder, "was acknowledged, but without machine"),
         (Bug::UncheckedDisk, "counts as whole, but is not"),
         (Bug::OneClock, "dragged the time"),
+        (Bug::PlansAmongLateTicks, "shards moved while ticks were late"),
+        (Bug::HiddenViewLag, "shards moved while views were behind"),
+        (Bug::CoresAsPauses, "was shed, though it only lacks cores"),
     ];
     for (bug, symptom) in symptoms {
         let (seed, broken) =
@@ -79,6 +82,12 @@ pub(super) fn settled(shape: Shape) -> World {
     let mut world = World::new(1, shape, None);
     world.await_repair(ms(30_000)).unwrap();
     world
+}
+
+/// Requires that a `rule` holds, and that its check is sharp enough to catch `bug`.
+pub(super) fn assert_holds_unless(bug: Bug, rule: impl Fn(Option<Bug>) -> super::Checked) {
+    assert_eq!(rule(None), Ok(()));
+    println!("{bug:?}: {}", rule(Some(bug)).expect_err("the mistake went unnoticed"));
 }
 
 impl World {
@@ -242,10 +251,9 @@ fn a_node_is_evicted_as_soon_as_it_reports_that_a_sync_has_taken_six_seconds() {
         let mut world = settled(shape(nodes));
         world.run_for(ms(30_000)).unwrap();
         let member = (world.log.leader.unwrap() + 1) % nodes;
-        // A simulated node reports at once how long its syncs take, where a real one has to wait that long.
         world.inflict(Fault::SlowDisk(member, ms(6_000))).unwrap();
         let took = world.time_until(|world| !world.is_member(member));
-        assert!(took < ms(2_000), "{took:?} among {nodes} nodes");
+        assert!(took < ms(6_000 + 1_000), "{took:?} among {nodes} nodes");
     }
 }
 
@@ -307,11 +315,16 @@ fn a_node_that_is_killed_every_four_seconds_is_let_in_each_time() {
 
 #[test]
 fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_key_hash_and_ticks_go_on() {
-    let mut world = settled(shape(5));
+    let (mut world, mut last_evicted_in) = (settled(shape(5)), None);
     for _ in 0..100 {
         world.crash(|host| host == 4, true, ms(1000));
-        let (generations, ticks) = world.count_during(ms(3000));
-        // One each to evict the node, let it in and give its shards back.
+        let (began, ticks) = (world.now, world.history.ticks());
+        world.time_until(|world| !world.is_member(4));
+        // One each to evict the node, let it in and give its shards back. The last may begin just after the kill.
+        let evicted_in = world.topology().generation.0;
+        let generations = evicted_in - last_evicted_in.replace(evicted_in).unwrap_or(evicted_in);
+        world.run_for(began + ms(3000) - world.now).unwrap();
+        let ticks = world.history.ticks() - ticks;
         assert!(generations <= 3 && ticks > 0, "{generations} generations, {ticks} ticks");
     }
     assert_eq!(Vec::from_iter(world.history.evictions.keys()), [&4]);

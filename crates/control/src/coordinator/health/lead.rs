@@ -10,8 +10,8 @@ use exchange::Address;
 
 use super::links::Links;
 use super::members::{self, Candidate, is_complete};
-use super::{Health, Roster, Situation, stragglers};
-use crate::clock::{DATA_WAIT, OVERDUE_TICK};
+use super::{Aim, Health, Roster, Situation, stragglers};
+use crate::clock::{DATA_WAIT, OVERDUE_TICK, UNFINISHED};
 use crate::membership::MAX_FULL_SURVEY;
 use crate::message::Status;
 use crate::{Member, Topology};
@@ -27,17 +27,27 @@ pub(in crate::coordinator) enum Lead {
 
 /// The voters that this node has seen lead, or has offered the lead, the latest last. It outlives a term.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Turns(Vec<Address>);
+pub(crate) struct Turns {
+    leaders: Vec<Address>,
+    /// This changes with each offer.
+    is_even: bool,
+}
 
 impl Turns {
     pub fn note(&mut self, leader: &Address) {
-        self.0.retain(|it| it != leader);
-        self.0.push(leader.clone());
+        self.leaders.retain(|it| it != leader);
+        self.leaders.push(leader.clone());
+    }
+
+    /// That is the voter's turn, even if it can't be elected.
+    pub fn offer(&mut self, successor: &Address) {
+        self.note(successor);
+        self.is_even ^= true;
     }
 
     /// It is least for the voter that has gone longest without a turn.
     fn last_of(&self, voter: &Address) -> Option<usize> {
-        self.0.iter().position(|it| it == voter)
+        self.leaders.iter().position(|it| it == voter)
     }
 }
 
@@ -51,33 +61,37 @@ pub(in crate::coordinator) fn sought<'a>(
     known.filter(move |node| roster.health(now, &node.address) == Health::Dead).take(MAX_FULL_SURVEY)
 }
 
-pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, is_promising: bool) -> Lead {
+pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, aim: Aim) -> Lead {
     let Situation { me, outage, .. } = *situation;
     let Some(own) = roster.answer(me) else { return Lead::Keep };
-    // By the time that this node has found a peer missing, the others have made their findings too.
-    let is_cut_off = outage >= OVERDUE_TICK && own.findings.missed.iter().any(|it| links.hearsay.contains_key(it));
-    match is_cut_off.then(|| successor(roster, situation, links, is_promising)).flatten() {
+    // Once both ends have found a link cut, the others have made their findings too. In a large cluster only one end pings.
+    let is_known = |node| links.hearsay.contains_key(node) && (links.is_cut(me, node) || outage >= UNFINISHED);
+    let is_cut_off = outage >= OVERDUE_TICK && own.findings.missed.iter().any(is_known);
+    match is_cut_off.then(|| successor(roster, situation, links, aim)).flatten() {
         Some(successor) => Lead::PassTo(successor.clone()),
-        None if roster.has_worse_disk(own) => leave_failing_disk(roster, situation, own),
+        None if roster.has_worse_disk(own) => leave_failing_disk(roster, situation, links, own),
         None => Lead::Keep,
     }
 }
 
 /// With its own log stuck, this node could not even evict itself. But if every majority needs its disk, another leader
 /// would be no faster.
-fn leave_failing_disk(roster: &Roster, situation: &Situation, own: &Status) -> Lead {
+fn leave_failing_disk(roster: &Roster, situation: &Situation, links: &Links, own: &Status) -> Lead {
     let is_sound = |it: &&Status| stragglers::has_slower_disk(&own.measurements, &it.measurements);
     let voters = roster.present(situation.now).filter(|it| situation.voters.contains(&it.member.address));
     let sound = Vec::from_iter(voters.filter(is_sound));
+    // Once it hangs there is nothing to lose, so the voters need not show that they reach each other.
+    let unreached = situation.voters.iter().filter_map(|it| links.hearsay.get(it)).filter(|it| !it.has_hung_disk);
+    let all_sound = sound.len() + unreached.count();
     let has_majority = |voter: &&Status| {
         let reaches = |it: &&&Status| it.member == voter.member || voter.reached.contains_key(&it.member.address);
-        let backers = if own.measurements.has_hung_disk() { sound.len() } else { sound.iter().filter(reaches).count() };
+        let backers = if own.measurements.has_hung_disk() { all_sound } else { sound.iter().filter(reaches).count() };
         2 * backers > situation.voters.len()
     };
     if sound.iter().any(has_majority) { Lead::Resign } else { Lead::AskVoters }
 }
 
-fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, is_promising: bool) -> Option<&'a Address> {
+fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, aim: Aim) -> Option<&'a Address> {
     let Situation { now, me, voters, turns, ledger, topology, stall, outage, is_blocked, .. } = *situation;
     let present = BTreeMap::from_iter(roster.present(now).map(|it| (&it.member.address, it)));
     let findings = |node| present.get(node).map(|it| &it.findings).or(links.hearsay.get(node).copied());
@@ -93,7 +107,13 @@ fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, is_p
     let known = Vec::from_iter(present.values().map(|it| &it.member).chain(unreached));
     let members_under = |voter| {
         let usable = known.iter().filter(|node| can_use(voter, &node.address));
-        let candidates = usable.map(|node| Candidate { node, is_member: false, is_welcome: true, is_unwell: false });
+        let candidates = usable.map(|node| Candidate {
+            node,
+            is_member: false,
+            is_senior: false,
+            is_welcome: true,
+            is_unwell: false,
+        });
         let members = members::search(situation, links, &Vec::from_iter(candidates));
         members.filter(|members| is_complete(ledger, topology, members))
     };
@@ -103,7 +123,8 @@ fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, is_p
 
     // Only a voter that has kept up with the log can be elected, so the lead passes from neighbour to neighbour.
     let mut fit = Vec::from_iter(voters.iter().filter(|voter| *voter != me && can_lead(voter)));
-    fit.sort_by_key(|voter| turns.last_of(voter));
+    // Every second time a member is favoured, so that the members keep what they have loaded.
+    fit.sort_by_key(|voter| (turns.is_even || topology.node_at(voter).is_none(), turns.last_of(voter)));
     let mut paths = VecDeque::from_iter(fit.iter().filter(|it| present.contains_key(**it)).map(|it| (*it, *it)));
     let (next_in_turn, mut seen) = (paths.front()?.0, BTreeSet::from_iter(paths.iter().map(|(it, _)| *it)));
     while let Some((first, voter)) = paths.pop_front() {
@@ -112,7 +133,11 @@ fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, is_p
         }
         paths.extend(fit.iter().filter(|it| can_use(voter, it) && seen.insert(**it)).map(|it| (first, *it)));
     }
-    // A turn is long enough to wait for whole copies, and then to try two sets of members.
-    let waits_in_vain = is_blocked || !is_promising || stall.lacks_data() || stall.awaits_hung_disk();
-    (waits_in_vain && outage >= 3 * DATA_WAIT).then_some(next_in_turn)
+    // A turn is long enough to wait for whole copies, to try some members, and to try them again once they have loaded.
+    let has_tried = aim != Aim::Load
+        && links.among(&Vec::from_iter(&topology.members)).iter().all(BTreeSet::is_empty)
+        && (ledger.last_committed.is_some() || stall.tried.len() > 1)
+        && stall.has_tried(&topology.members);
+    let waits_in_vain = is_blocked || aim == Aim::Wait || stall.lacks_data() || stall.awaits_hung_disk();
+    (has_tried || (waits_in_vain && outage >= 5 * DATA_WAIT)).then_some(next_in_turn)
 }

@@ -14,7 +14,7 @@ use super::Roster;
 use super::connected::Nodes;
 use crate::clock::GOOD_STANDING;
 use crate::message::{Findings, Status};
-use crate::{Incarnation, Member, Topology};
+use crate::{Incarnation, Member};
 
 /// The links between members that have lately broken.
 #[derive(Default)]
@@ -40,10 +40,10 @@ impl Breaks {
         self.0.retain(|_, it| now < it.at + 2 * GOOD_STANDING);
     }
 
-    /// Links among the members of a generation that commits count as cut only if they break again.
-    pub fn committed(&mut self, topology: &Topology) {
-        let is_cut = |it: &&mut Break| it.only_in.is_none() && it.ends.iter().all(|end| topology.members.contains(end));
-        self.0.values_mut().filter(is_cut).for_each(|it| it.only_in = Some(Generation(0)));
+    /// The links whose ends `are_on_trial` count as cut only if they break again.
+    pub fn forgive(&mut self, are_on_trial: impl Fn(&[Member; 2]) -> bool) {
+        let cut = self.0.values_mut().filter(|it| it.only_in.is_none() && are_on_trial(&it.ends));
+        cut.for_each(|it| it.only_in = Some(Generation(0)));
     }
 
     /// Whether a link between two machines has lately broken. It seldom does so alone.

@@ -3,6 +3,9 @@
 //! They all reach each other, and hold as much of the data as any such nodes do. Within that, members stay members, and
 //! a node that is not *welcome* is taken only if the cluster needs it. One that is *unwell* would hold up any others, so it
 //! is the last resort. What a former holder has shows only in a generation, so a set that has lacked data makes way for the next best.
+//!
+//! If no such set has every shard on its disks, the members are joined for a while by holders that only some of them reach.
+//! Nothing commits then, but they keep what they load, and may go on without those afterwards.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,9 +14,8 @@ use exchange::Address;
 
 use super::connected::{self, AtStake, Nodes};
 use super::links::Links;
-use super::{Roster, Situation};
+use super::{Aim, Roster, Situation};
 use crate::ledger::Ledger;
-use crate::message::Status;
 use crate::topology::can_save;
 use crate::{Member, Shard, Shed, Topology};
 
@@ -24,30 +26,28 @@ const MAX_SEARCHED: usize = 500_000;
 pub(super) struct Candidate<'a> {
     pub node: &'a Member,
     pub is_member: bool,
+    /// Whether it was one before this generation.
+    pub is_senior: bool,
     pub is_welcome: bool,
     pub is_unwell: bool,
 }
 
-/// Also says whether they are [promising](super::Verdict::is_promising).
-pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, shed: &[Shed]) -> (Vec<Member>, bool) {
+pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, shed: &[Shed]) -> (Vec<Member>, Aim) {
     let Situation { now, topology, stall, ledger, .. } = *situation;
-    let assess = |status: &Status| {
+    let all = Vec::from_iter(roster.present(now).map(|status| {
         let (node, is_member) = (&status.member, roster.is_member(&status.member));
         let is_shed = shed.iter().any(|it| it.member == *node);
         // A member whose disk is only slow is for the stragglers' rule, which knows whether the others have room.
         let is_unwell = roster.is_at_fault(now, status)
             || (roster.has_worse_disk(status) && (!is_member || is_shed || status.measurements.has_hung_disk()));
         let is_unwanted = situation.unwanted.contains(&node.incarnation) || roster.keeps_out(now, topology, status);
-        (is_member, !(is_unwell || is_shed || is_unwanted), is_unwell)
-    };
-    let all = Vec::from_iter(roster.present(now).map(|status| {
-        let (is_member, is_welcome, is_unwell) = assess(status);
-        Candidate { node: &status.member, is_member, is_welcome, is_unwell }
+        let (is_senior, is_welcome) = (roster.is_senior(node), !(is_unwell || is_shed || is_unwanted));
+        Candidate { node, is_member, is_senior, is_welcome, is_unwell }
     }));
     let welcome = Vec::from_iter(all.iter().filter(|it| it.is_welcome).map(|it| it.node));
     let is_intact = all.iter().filter(|it| it.is_welcome && it.is_member).count() == topology.members.len();
     if is_intact && !stall.lacks_data() && links.among(&welcome).iter().all(Nodes::is_empty) {
-        return (sorted(welcome.into_iter()), true);
+        return (sorted(welcome.into_iter()), Aim::Commit);
     }
 
     // The memory of an unwell node is as good as any.
@@ -62,7 +62,14 @@ pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, shed
             || is_complete(ledger, topology, members)
     };
     let best = of_well.clone().filter(is_worth_a_try).or_else(|| search(situation, links, &all)).or(of_well);
-    best.map_or_else(|| (needed(situation, all), false), |members| (members, true))
+    let is_known_to_lack = |it: &Vec<_>| ledger.last_committed.is_some() && !is_complete(ledger, topology, it);
+    if !stall.tried.is_empty() && best.as_ref().is_none_or(is_known_to_lack) {
+        let with_holders = needed(situation, well);
+        if !stall.has_tried(&with_holders) && is_complete(ledger, topology, &with_holders) {
+            return (with_holders, Aim::Load);
+        }
+    }
+    best.map_or_else(|| (needed(situation, all), Aim::Wait), |members| (members, Aim::Commit))
 }
 
 /// The best untried set of `candidates` with no cut link, that may hold every shard.
@@ -89,7 +96,7 @@ pub(super) fn search(situation: &Situation, links: &Links, candidates: &[Candida
             count(&|it| it.node.address == *me),
         ];
         let can_serve = held.lost(nodes) == 0 && can_save(chosen.iter().map(|it| it.node), topology.copies);
-        can_serve.then_some((Reverse(lost), counts))
+        can_serve.then_some((lost.is_none(), count(&|it| it.is_welcome && it.is_senior), Reverse(lost), counts))
     };
     let is_untried = |nodes: &Nodes| stall.tried.is_empty() || !stall.has_tried(&needed(situation, of(nodes)));
     let step_size = 1 + candidates.len() + 2 * whole.len() + held.len();

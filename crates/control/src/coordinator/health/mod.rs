@@ -58,8 +58,7 @@ pub(super) struct Situation<'a> {
 pub(super) struct Verdict {
     /// Sorted as in a topology.
     pub members: Vec<Member>,
-    /// Whether those have no cut link, may hold every shard, and have not been tried in vain. If not, no nodes do.
-    pub is_promising: bool,
+    pub aim: Aim,
     /// The present members that are left out, each with those of `members` that it can't reach.
     pub cut_off: Vec<(Address, Vec<Address>)>,
     /// Whether any node at all is left out for a cut.
@@ -70,22 +69,33 @@ pub(super) struct Verdict {
     pub lead: Lead,
 }
 
+/// What a generation of the chosen members can do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Aim {
+    /// They have no cut link, may hold every shard, and have not been tried in vain.
+    #[default]
+    Commit,
+    /// No nodes are like that. But these have every shard between them, and can each load what is within their reach.
+    Load,
+    Wait,
+}
+
 pub(super) fn judge(roster: &Roster, situation: &Situation) -> Verdict {
     let (shed, stragglers) = stragglers::judge(roster, situation);
     let links = links::Links::new(roster, situation.now);
-    let (members, is_promising) = members::choose(roster, situation, &links, &shed);
+    let (members, aim) = members::choose(roster, situation, &links, &shed);
     assert!(members.is_sorted_by(|a, b| (&a.machine, &a.address) < (&b.machine, &b.address)));
 
     let unreached = |node: &Member| {
         let peers = links.cut_from(&node.address).filter(|peer| members.iter().any(|it| it.address == **peer));
         Vec::from_iter(peers.cloned())
     };
-    assert!(!is_promising || members.iter().all(|it| unreached(it).is_empty()), "both ends of a cut were chosen");
+    assert!(aim != Aim::Commit || members.iter().all(|it| unreached(it).is_empty()), "both ends of a cut were chosen");
     let left_out = roster.present(situation.now).map(|it| &it.member).filter(|it| !includes(&members, it));
     let cut_off = Vec::from_iter(left_out.map(|it| (it, unreached(it))).filter(|(_, peers)| !peers.is_empty()));
     let is_cut_down = !cut_off.is_empty();
     let cut_off = cut_off.into_iter().filter(|(node, _)| roster.is_member(node));
     let cut_off = cut_off.map(|(node, peers)| (node.address.clone(), peers)).collect();
-    let lead = lead::choose(roster, situation, &links, is_promising);
-    Verdict { members, is_promising, cut_off, is_cut_down, shed, stragglers, lead }
+    let lead = lead::choose(roster, situation, &links, aim);
+    Verdict { members, aim, cut_off, is_cut_down, shed, stragglers, lead }
 }

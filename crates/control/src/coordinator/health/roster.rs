@@ -15,7 +15,8 @@ use exchange::Address;
 use super::links::Breaks;
 use super::{headroom, stragglers};
 use crate::clock::{
-    Every, GOOD_STANDING, HEARTBEAT, MIN_SILENCE, SILENCE, UNFINISHED, WINDOW, beats, min_silence_of_dead, time_limit,
+    Every, GOOD_STANDING, HEARTBEAT, MIN_SILENCE, SILENCE, SLOW, UNFINISHED, WINDOW, beats, min_silence_of_dead,
+    time_limit,
 };
 use crate::coordinator::Action;
 use crate::message::Status;
@@ -63,6 +64,8 @@ struct Contact {
     /// As the current topology lists it.
     member: Option<Member>,
     admitted: Duration,
+    /// Whether that was with this generation.
+    is_new: bool,
     answer: Option<(Duration, Status)>,
     /// When the probe was sent that `answer` is to.
     answer_asked: Duration,
@@ -127,7 +130,8 @@ impl Roster {
         let mut members: BTreeMap<_, _> = topology.members.iter().map(|member| (&member.address, member)).collect();
         for (address, contact) in &mut self.contacts {
             let member = members.remove(address).cloned();
-            if member.is_some() && contact.member.is_none() {
+            contact.is_new = member.is_some() && contact.member.is_none();
+            if contact.is_new {
                 contact.admitted = now;
             }
             contact.ban.take_if(|_| member.is_some());
@@ -142,6 +146,11 @@ impl Roster {
     /// Whether the current topology lists this very process.
     pub fn is_member(&self, member: &Member) -> bool {
         self.contacts.get(&member.address).is_some_and(|contact| contact.member.as_ref() == Some(member))
+    }
+
+    /// Whether it was a member before this generation too.
+    pub fn is_senior(&self, member: &Member) -> bool {
+        self.is_member(member) && !self.contacts[&member.address].is_new
     }
 
     /// Whether this very process has answered the last probe, if it has had any.
@@ -300,8 +309,11 @@ impl Roster {
     /// the tick's opening only if it reaches every member. Even then half must be its own, as one is always the last.
     pub fn charge(&mut self, now: Duration, laggards: &[Address], period: Duration, overdue: Duration) {
         let members = Vec::from_iter(self.contacts.values().filter_map(|it| Some(it.member.as_ref()?.address.clone())));
+        // Where all disks are slow, the node that has the most files to sync is behind through no fault of its own.
+        let is_excused = |own: &Measurements| own.sync() >= SLOW && !stragglers::has_slower_disk(own, &self.median);
         for (address, contact) in &mut self.contacts {
-            contact.lag = contact.lag.after(period, if laggards.contains(address) { period } else { Duration::ZERO });
+            let is_charged = laggards.contains(address) && !contact.measured.is_some_and(|(_, own)| is_excused(&own));
+            contact.lag = contact.lag.after(period, if is_charged { period } else { Duration::ZERO });
         }
         for laggard in laggards {
             let Some(contact) = self.contacts.get_mut(laggard) else { continue };

@@ -48,7 +48,7 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
 }
 
 #[test]
-fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generations() {
+fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_at_most_two_generations() {
     for (seed, nodes) in [20, 20, 20, 40, 40].into_iter().enumerate() {
         let mut world = World::new(seed as u64, Shape { nodes_a_machine: 4, fan_out: 64, ..shape(nodes) }, None);
         world.await_repair(ms(30_000)).unwrap();
@@ -58,11 +58,8 @@ fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_two_generation
         world.cut(|from, to| [from.min(to) / 4, from.max(to) / 4] == [3, 4], FOR_EVER);
         world.run_for(ms(14_000)).unwrap();
         assert!(world.count_during(ms(1_000)).1 > 0, "seed {seed}");
-        assert_eq!(
-            (world.topology().generation.0 - generation.0, world.topology().members.len()),
-            (2, nodes - 4),
-            "seed {seed}"
-        );
+        assert!(world.topology().generation.0 - generation.0 <= 2, "seed {seed}");
+        assert_eq!(world.topology().members.len(), nodes - 4, "seed {seed}");
     }
 }
 
@@ -298,18 +295,70 @@ fn a_new_coordinator_starts_from_the_cuts_that_the_last_one_found() {
 }
 
 #[test]
-#[should_panic(expected = "the lead wandered for over half a minute")]
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
-    // The same cuts take from half a minute to ten, by the timing of single messages.
-    let mut seconds = Vec::from_iter((0..40).map(|timing| {
+    for timing in 0..40 {
         let mut world = with_another_timing(timing, 5216, true, cut).unwrap();
-        let went_on = (0..600).find(|_| commits_within(&mut world, 1));
-        went_on.unwrap_or_else(|| panic!("{}\nit never went on", world.story.join("\n")))
-    }));
-    seconds.sort_unstable();
-    assert!(seconds[seconds.len() / 3] < 120, "few went on within two minutes: {seconds:?}");
-    assert!(seconds.iter().all(|seconds| *seconds < 30), "the lead wandered for over half a minute");
+        assert!(commits_within(&mut world, 30), "{}\nthe lead wandered for over half a minute", world.story.join("\n"));
+    }
+}
+
+/// Cuts any links, and perhaps hangs a disk. Gives nothing unless some voter with a majority reaches nodes that can go on.
+fn with_service_due(seed: u64, bug: Option<Bug>) -> Option<World> {
+    let nodes = 4 + seed as usize % 5;
+    let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 5 % 2, fan_out: 16, ..shape(nodes) }, bug);
+    world.log.voters = Vec::from_iter(0..if world.rng.random() { nodes.min(7) } else { 3 });
+    world.await_repair(ms(30_000)).unwrap();
+    (world.filling_needs_ticks, world.finds_in_sync_replicas) = (true, true);
+    world.link_report_takes = ms(if world.rng.random() { 7_000 } else { 0 });
+    let hung = world.rng.random_bool(0.5).then_some(nodes - 1);
+    let pairs = (0..nodes).flat_map(|b| (0..b).map(move |a| [a, b]));
+    let cuts = Vec::from_iter(pairs.filter(|_| world.rng.random_bool(0.35)));
+    let works = |a: HostId, b: HostId| ![Some(a), Some(b)].contains(&hung) && !cuts.contains(&[a.min(b), a.max(b)]);
+    let (topology, voters) = (world.topology(), &world.log.voters);
+    let can_serve = |set: Vec<HostId>| {
+        let reaches_all = |node: &HostId| set.iter().all(|peer| works(*node, *peer));
+        let has_majority = |voter: &&HostId| 2 * voters.iter().filter(|it| works(**voter, **it)).count() > voters.len();
+        let has = |copy: &crate::Replica| set.contains(&host_at(&topology.member(copy.node).address));
+        set.iter().all(reaches_all)
+            && voters.iter().filter(has_majority).any(reaches_all)
+            && topology.shards.iter().all(|shard| shard.copies.iter().any(has))
+    };
+    (0..1 << nodes).any(|set| can_serve(Vec::from_iter((0..nodes).filter(|it| set >> it & 1 == 1)))).then_some(())?;
+    world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+    hung.into_iter().for_each(|host| world.inflict(Fault::SlowDisk(host, FOR_EVER)).unwrap());
+    world.run_for(ms(1_000)).unwrap();
+    Some(world)
+}
+
+#[test]
+fn whatever_links_are_cut_the_lead_soon_comes_to_a_voter_that_reaches_nodes_with_every_shard() {
+    assert_holds_unless(Bug::NoHearsay, |bug| {
+        for (seed, mut world) in (0..1_500).filter_map(|seed| Some((seed, with_service_due(seed, bug)?))) {
+            if !commits_within(&mut world, 20) {
+                return Err(format!("{}\nseed {seed} did not go on", world.story.join("\n")));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_returns_within_twenty_seconds_once_its_connections_are_no_longer_reset() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        for _ in 0..180 + 10 * seed {
+            let peer = world.hosts[world.rng.random_range(0..4)].address.clone();
+            if let Some(generation) = world.work(4).generation() {
+                world.work(4).spoiled = true;
+                world.tell(4, Event::Report(generation, Report::Trouble(crate::Trouble::Link { peer }))).unwrap();
+            }
+            world.run_for(ms(500)).unwrap();
+        }
+        let took = world.time_until(|world| (0..5).all(|host| world.is_member(host)));
+        assert!(took < ms(20_000) && world.topology().generation.0 <= 40, "{}\n{took:?}", world.story.join("\n"));
+    }
 }
 
 #[test]
@@ -406,7 +455,6 @@ fn the_lead_crosses_a_bridge_whose_disk_is_slow() {
 
 #[test]
 fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
-    let mut all_went_on = true;
     for seed in 0..10 {
         let mut world = World::new(seed, Shape { fan_out: 16, copies: 2, ..shape(4) }, None);
         world.log.voters = Vec::from_iter(0..4);
@@ -421,9 +469,8 @@ fn four_nodes_go_on_after_two_cuts_that_share_no_node() {
         assert!(went_on || commits_within(&mut world, 15), "{}\nseed {seed} never went on", world.story.join("\n"));
         world.run_for(ms(120_000)).unwrap();
         world.await_repair(ms(30_000)).unwrap();
-        all_went_on &= went_on;
+        assert!(went_on, "{}\nthe lead circled until the links were mended", world.story.join("\n"));
     }
-    assert!(all_went_on, "the lead circled until the links were mended");
 }
 
 #[test]
