@@ -31,7 +31,7 @@ READY_S = 2.5
 # Any change is saved within half a minute.
 CHECKPOINT_S = 35
 DRAIN_S = 120
-# A straggler is shed in about 4 s, and takes four times as long on a busy machine.
+# A straggler is shed in a few seconds, and later on a busy machine.
 SHEDDING_S = 20
 # Longer than any request may wait.
 MAX_CUT_S = 20

@@ -1,5 +1,7 @@
 """A node that holds ticks up is shed under the audit's load, is named, and returns when it is well."""
 
+import time
+
 import psycopg
 import pytest
 from harness import deltrie, eventually
@@ -58,3 +60,19 @@ def test_a_distant_node_is_shed_until_it_is_near_again(audited, request, tmp_pat
         with network.delayed(run.cluster.nodes.index(victim), 0.15):
             assert "round trip" in await_shed(run, victim)
         run.repaired()
+
+
+def test_stalls_that_all_disks_share_get_no_node_shed(start_cluster):
+    cluster = start_cluster(nodes=5, workers=1)
+    switches = [with_slow_disk_switch(node, seconds=1.3) for node in cluster.nodes]
+    cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t (n INT)")
+    for turn in range(5):
+        # Some disks meet the stall in a sync that the others have just finished.
+        for switch in switches[turn:] + switches[:turn]:
+            switch.touch()
+            time.sleep(0.02)
+        time.sleep(1.2)
+        for switch in switches:
+            switch.unlink()
+        eventually(lambda turn=turn: cluster[0].sql(f"INSERT INTO t VALUES ({turn})") is None)
+    assert not any("is shed" in node.log() for node in cluster.nodes)

@@ -97,6 +97,8 @@ pub(crate) struct Coordinator {
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
+    /// Whether the log was last told only of the nodes that have seats already.
+    are_seats_held: bool,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
@@ -132,6 +134,7 @@ impl Coordinator {
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
+            are_seats_held: false,
             review_is_timed: false,
             last_beat: None,
             committed_at: Duration::ZERO,
@@ -211,6 +214,11 @@ impl Coordinator {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
             self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
+        }
+        if let Some(topology) =
+            self.ledger.topology.clone().filter(|_| self.are_seats_held && !self.roster.are_disks_failing())
+        {
+            self.seat(&topology, None, out);
         }
         self.roster.beat(awake, out);
     }
@@ -341,7 +349,7 @@ impl Coordinator {
         out.extend(
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
-        out.push(Action::Seat(standings(&topology, last, self.clocks.voters())));
+        self.seat(&topology, last, out);
         // What made this node a bad member makes it a bad leader too. For a failing disk, see [`health`].
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
@@ -349,6 +357,14 @@ impl Coordinator {
         if is_left_out && !self.roster.answer(me).is_some_and(|own| self.roster.has_worse_disk(own)) {
             out.push(Action::Resign(None));
         }
+    }
+
+    /// A change of seats takes several syncs in a row. While most disks are failing it would end the term, so no seat is given.
+    fn seat(&mut self, topology: &Topology, last: Option<&Topology>, out: &mut Vec<Action>) {
+        self.are_seats_held = self.roster.are_disks_failing();
+        let mut standings = standings(topology, last, self.clocks.voters());
+        standings.retain(|(node, _)| !self.are_seats_held || self.clocks.voters().contains(&node.address));
+        out.push(Action::Seat(standings));
     }
 
     /// Tells a node why it sees no ticks.

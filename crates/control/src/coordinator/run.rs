@@ -40,8 +40,8 @@ pub(super) struct Run {
     latest_ticks: VecDeque<(Time, Duration)>,
     /// When a tick was last seen to be late, unless the cluster has been idle since.
     late_at: Option<Duration>,
-    /// As of the last commit.
-    updates: u64,
+    /// The count of updates as of the last commit, and when it last rose.
+    updates: (u64, Duration),
     proposing: bool,
     broadcasts: Vec<BroadcastCommand>,
     /// For each member, the number of its next order.
@@ -78,7 +78,7 @@ impl Run {
             committed_opened_at: None,
             latest_ticks: VecDeque::new(),
             late_at: None,
-            updates: 0,
+            updates: (0, now),
             proposing: false,
             broadcasts: Vec::new(),
             broadcasts_taken: vec![0; topology.members.len()],
@@ -226,9 +226,10 @@ impl Run {
         let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
         let Some(first) = opened.first() else { return false };
         // Ticks that are on time and have had nothing to carry for a while leave no backlog for a new generation to add to.
-        if std::mem::replace(&mut self.updates, self.tally.vote.updates) == self.updates {
-            self.late_at.take_if(|at| now >= *at + WINDOW);
+        if self.tally.vote.updates != self.updates.0 {
+            self.updates = (self.tally.vote.updates, now);
         }
+        self.late_at.take_if(|at| now >= self.updates.1.max(*at) + WINDOW);
         self.pace.committed(now, now - *first, self.tally.vote.updates);
         self.committed_opened_at = opened.last().copied();
         let (time, since, holds) = (ledger.committed, ledger.retention.since(), ledger.holds.clone());

@@ -416,6 +416,7 @@ impl Membership {
         let Some(me) = topology.nodes().find(|node| *topology.member(*node) == self.me) else { return };
         self.witnessed = Witnessed { generation: topology.generation, time: topology.start };
         (self.committed_at, self.notice) = (None, None);
+        self.reach.doubt();
         // What it did while it was left out has cost the ticks nothing.
         if self.part.is_none() && !self.gauges.latest.has_failing_disk() {
             self.gauges.latest.delays = Default::default();

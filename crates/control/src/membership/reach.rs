@@ -34,6 +34,11 @@ impl Reach {
         }
     }
 
+    /// Earlier answers no longer show that a peer is reached.
+    pub fn doubt(&mut self) {
+        self.0.values_mut().for_each(|peer| peer.answer = None);
+    }
+
     /// A peer that is no longer asked is neither reached nor missed.
     pub fn forget_unasked(&mut self, now: Duration, limit: Duration) {
         self.0.retain(|_, peer| now < peer.asked_at + limit);

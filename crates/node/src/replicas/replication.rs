@@ -167,7 +167,11 @@ impl Replication {
         self.undo_sizes.lock().note_tick(&record.parts, |table| catalog.claimed_since(table));
         let started = Instant::now();
         let replication = self.clone();
-        blocking(move || replication.store.append(&record).and(replication.weigh_disk())).await?;
+        let bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
+        blocking(move || {
+            replication.control.time_sync(bytes, || replication.store.append(&record)).and(replication.weigh_disk())
+        })
+        .await?;
         self.last_sync_micros.store(started.elapsed().as_micros() as u64, Relaxed);
         self.last_logged.send_replace(Instant::now());
         Ok(())

@@ -41,6 +41,8 @@ pub(super) fn choose(roster: &Roster, situation: &Situation, links: &Links, shed
         let is_unwell = roster.is_at_fault(now, status)
             || (roster.has_worse_disk(status) && (!is_member || is_shed || status.measurements.has_hung_disk()));
         let is_unwanted = situation.unwanted.contains(&node.incarnation) || roster.keeps_out(now, topology, status);
+        // One that was called back for its data has yet to show what it has, as long as nothing has committed.
+        let is_unwanted = is_unwanted && !(is_member && topology.start == ledger.committed);
         let (is_senior, is_welcome) = (roster.is_senior(node), !(is_unwell || is_shed || is_unwanted));
         Candidate { node, is_member, is_senior, is_welcome, is_unwell }
     }));

@@ -243,6 +243,11 @@ impl Roster {
         shed.zip(self.contacts.get(&member.address)).is_some_and(is_serving)
     }
 
+    /// Whether most members' are.
+    pub fn are_disks_failing(&self) -> bool {
+        self.median.has_failing_disk()
+    }
+
     /// Whether a node's disk is failing, and the members' are not as bad.
     pub fn has_worse_disk(&self, status: &Status) -> bool {
         status.measurements.has_failing_disk() && stragglers::has_slower_disk(&status.measurements, &self.median)
