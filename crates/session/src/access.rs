@@ -2,32 +2,32 @@
 //!
 //! Rights are looked up for each request and not kept with a connection, so taking them away, or changing a password,
 //! reaches connections that are already open. A wrong password and an unknown user look the same, and take as long.
-//! However many strangers try passwords, they get one core between them, and never delay a user who was here before.
+//! However many strangers try passwords, they get one core between them, and guess no faster than [`turns`] allows.
+
+mod scram;
+mod turns;
 
 use std::collections::HashMap;
-use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use node::{Node, SHARED_PRODUCER_PREFIX};
 use parking_lot::Mutex;
-use pgwire::api::auth::Password;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
 use sql::{Catalog, Error, Need, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
+
+pub use self::scram::{SaltedPassword, Verifier};
+use self::turns::Turns;
 
 /// The user that always exists and may do everything. Its password comes with the cluster's credentials.
 pub const ADMINISTRATOR: &str = "deltrie";
 
 pub const NOT_AUTHENTICATED: SqlState = SqlState::new(b"28P01");
 
-const SALT_BYTES: usize = 16;
-const MAX_WAITING_STRANGERS: usize = 16_384;
 /// How long a request that only watches the node waits for the cluster's latest list of users.
 const WATCHERS_TIME_LIMIT: Duration = Duration::from_secs(1);
 const REFUSAL_LOG_SPACING: Duration = Duration::from_secs(1);
@@ -38,6 +38,8 @@ pub trait Client: Sync {
     fn address(&self) -> SocketAddr;
     /// Whether nobody has signed in on it yet.
     fn is_stranger(&self) -> bool;
+    /// Whether `caller` signed in on it last.
+    fn is_known_as(&self, caller: &Caller) -> bool;
     /// Says that `caller` has signed in.
     fn recognise(&self, caller: &Caller);
     /// Says that a call has failed to sign in.
@@ -47,26 +49,21 @@ pub trait Client: Sync {
 pub struct Access {
     node: Node,
     /// `None` if the node runs without credentials.
-    administrator: Option<Verifier>,
-    queue: Queue,
+    administrator: Option<(SaltedPassword, Verifier)>,
+    turns: Turns,
+    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
+    proven: Mutex<HashMap<String, [u8; 32]>>,
     hashing: Semaphore,
     refusals: AtomicU64,
     refusal_logged: Mutex<Option<Instant>>,
 }
 
-/// The strangers who wait for the slow hash, and the passwords that need not.
-struct Queue {
-    /// For each user, a quick hash of the last password that was right, so that each request need not pay for a slow one.
-    proven: Mutex<HashMap<String, Vec<u8>>>,
-    places: Semaphore,
-}
-
 /// A user whose password has been checked.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Caller {
     pub name: Arc<str>,
-    /// What it was checked against, which tells it from a later user of the same name.
-    verifier: Arc<str>,
+    /// That of its password, which tells it from a later user of the same name.
+    salt: Arc<str>,
 }
 
 /// What a request is for.
@@ -77,22 +74,13 @@ pub enum Purpose {
     Watching,
 }
 
-/// What SCRAM-SHA-256 keeps of a password.
-#[derive(Clone)]
-pub struct Verifier {
-    salt: Vec<u8>,
-    salted_password: Vec<u8>,
-}
-
-/// No password matches it.
-static NO_VERIFIER: Verifier = Verifier { salt: Vec::new(), salted_password: Vec::new() };
-
 impl Access {
-    pub fn new(node: Node, administrator: Option<Verifier>) -> Self {
+    pub fn new(node: Node, administrator: Option<SaltedPassword>) -> Self {
         Self {
             node,
-            administrator,
-            queue: Queue::new(MAX_WAITING_STRANGERS),
+            administrator: administrator.map(|salted| (salted.clone(), salted.verifier())),
+            turns: Turns::default(),
+            proven: Mutex::default(),
             hashing: Semaphore::new(1),
             refusals: AtomicU64::new(0),
             refusal_logged: Mutex::default(),
@@ -108,7 +96,7 @@ impl Access {
             && (name == ADMINISTRATOR
                 || !self.node.known_catalog().has_ever_had_a_user()
                     && !self.catalog_for(purpose).await?.has_ever_had_a_user());
-        Ok(is_open.then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() }))
+        Ok(is_open.then(|| Caller { name: ADMINISTRATOR.into(), salt: Arc::default() }))
     }
 
     /// For an unknown user, one that no password matches.
@@ -134,11 +122,11 @@ impl Access {
     }
 
     fn verifier_in(&self, catalog: &Catalog, name: &str) -> Verifier {
-        let administrator = self.administrator.as_ref().unwrap_or(&NO_VERIFIER);
-        if name == ADMINISTRATOR {
-            return administrator.clone();
-        }
-        let decoy = administrator.decoy(name);
+        let decoy = match &self.administrator {
+            Some((_, verifier)) if name == ADMINISTRATOR => return verifier.clone(),
+            Some((salted, _)) => salted.decoy(name),
+            None => SaltedPassword::default().decoy(name),
+        };
         catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or(decoy)
     }
 
@@ -161,27 +149,36 @@ impl Access {
         let (name, password) = login.ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
-        let is_proven = |verifier: &Verifier| self.queue.is_proven(&name, &password, verifier);
-        let _waiting = match client.is_stranger() {
-            true => self.queue.join(&name, &password, &self.verifier_in(&self.node.known_catalog(), &name))?,
-            false => None,
-        };
         let verifier = self.verifier(&name, purpose).await?;
-        let caller = Caller::new(&name, &verifier);
-        if is_proven(&verifier) {
+        let (caller, quick_hash) = (Caller::new(&name, &verifier), verifier.quick_hash(&password));
+        let is_proven = || self.proven.lock().get(&name).is_some_and(|proven| proven.ct_eq(&quick_hash).into());
+        // Such a connection has given the password before, and so has nothing to guess.
+        if client.is_known_as(&caller) && is_proven() {
             return Ok(caller);
         }
-        let turn = self.hashing.acquire().await.map_err(Error::internal)?;
-        if is_proven(&verifier) {
-            return Ok(caller);
-        }
-        // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
-        if !tokio::task::block_in_place(|| verifier.matches(&password)) {
-            return Err(self.refuse(client, &name));
-        }
-        self.queue.prove(name, &password, &verifier);
-        drop(turn);
-        Ok(caller)
+        let check = async {
+            if !is_proven() {
+                let _core = self.hashing.acquire().await.ok()?;
+                // Not on a thread of its own, which would go on hashing after its client had left and its turn had passed.
+                tokio::task::block_in_place(|| verifier.matches(&password)).then_some(())?;
+                self.proven.lock().insert(name.clone(), quick_hash);
+            }
+            Some(caller)
+        };
+        self.check_password(client, &name, check).await
+    }
+
+    /// Runs `check` in its turn. It gives `None` for a wrong password, and must not wait for the client.
+    pub async fn check_password<T>(
+        &self,
+        client: &dyn Client,
+        name: &str,
+        check: impl Future<Output = Option<T>>,
+    ) -> Result<T> {
+        let turn = self.turns.take(client.address().ip(), name).await;
+        let outcome = check.await.ok_or_else(|| self.refuse(client, name))?;
+        turn.was_right();
+        Ok(outcome)
     }
 
     /// Counts a wrong password. The log names only users that exist, since people type passwords into the wrong box.
@@ -194,11 +191,6 @@ impl Access {
             tracing::warn!(protocol = client.protocol(), client = %client.address(), user, refusals, "refused a sign-in");
         }
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
-    }
-
-    /// `None` if the node runs without credentials, and so knows nothing secret.
-    pub(crate) fn administrator(&self) -> Option<&Verifier> {
-        self.administrator.as_ref()
     }
 
     /// As [`Caller::producer`]. Without credentials, a client that names a user was the administrator until the cluster had
@@ -224,39 +216,15 @@ impl Access {
     }
 }
 
-impl Queue {
-    fn new(places: usize) -> Self {
-        Self { proven: Mutex::default(), places: Semaphore::new(places) }
-    }
-
-    /// A stranger's place, unless its password needs none.
-    fn join(&self, name: &str, password: &str, verifier: &Verifier) -> Result<Option<SemaphorePermit<'_>>> {
-        if self.is_proven(name, password, verifier) {
-            return Ok(None);
-        }
-        let full = |_| Error::new(node::UNAVAILABLE, "too many clients are signing in at once").with_hint("Try again.");
-        self.places.try_acquire().map(Some).map_err(full)
-    }
-
-    fn is_proven(&self, name: &str, password: &str, verifier: &Verifier) -> bool {
-        let quick = verifier.quick_hash(password);
-        self.proven.lock().get(name).is_some_and(|proven| proven.ct_eq(&quick).into())
-    }
-
-    fn prove(&self, name: String, password: &str, verifier: &Verifier) {
-        self.proven.lock().insert(name, verifier.quick_hash(password));
-    }
-}
-
 impl Caller {
     /// For one who has just shown the password that `verifier` was made from.
     pub fn new(name: &str, verifier: &Verifier) -> Self {
-        Self { name: name.into(), verifier: verifier.to_string().into() }
+        Self { name: name.into(), salt: Verifier::salt_in(&verifier.to_string()).into() }
     }
 
     /// This user, after setting the password that `verifier` was made from.
     pub fn with_verifier(&self, verifier: &str) -> Self {
-        Self { name: self.name.clone(), verifier: verifier.into() }
+        Self { name: self.name.clone(), salt: Verifier::salt_in(verifier).into() }
     }
 
     /// Whether this is the one user whose rights never end.
@@ -266,11 +234,12 @@ impl Caller {
 
     /// Whether the user has been dropped, or has a new password.
     pub fn is_gone_from(&self, catalog: &Catalog) -> bool {
-        !self.is_administrator() && catalog.user(&self.name).is_none_or(|user| user.verifier != *self.verifier)
+        !self.is_administrator()
+            && catalog.user(&self.name).is_none_or(|user| Verifier::salt_in(&user.verifier) != &*self.salt)
     }
 
     fn require(&self, catalog: &Catalog, need: &Need) -> Result<()> {
-        match catalog.user(&self.name).filter(|user| user.verifier == *self.verifier) {
+        match catalog.user(&self.name).filter(|user| Verifier::salt_in(&user.verifier) == &*self.salt) {
             _ if self.is_administrator() => Ok(()),
             Some(user) => catalog.check_need(user, need),
             None => {
@@ -316,94 +285,10 @@ impl Caller {
     }
 }
 
-impl Verifier {
-    const SCHEME: &str = "SCRAM-SHA-256";
-
-    pub fn new(password: &str) -> Self {
-        let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
-        Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
-    }
-
-    /// One that no password matches.
-    pub(crate) fn of_no_password() -> Self {
-        Self { salt: rand::random::<[u8; SALT_BYTES]>().into(), salted_password: rand::random::<[u8; 32]>().into() }
-    }
-
-    /// Whether libpq would hash `password` as it was typed, though it is normalised here. That is so if normalising
-    /// leaves nothing of it, or replaces a character that SASLprep does not allow.
-    pub fn is_ambiguous(password: &str) -> bool {
-        use stringprep::tables::{change_display_properties_or_deprecated, unassigned_code_point};
-        let is_barred = |letter| unassigned_code_point(letter) || change_display_properties_or_deprecated(letter);
-        stringprep::saslprep(password).is_ok_and(|normal| normal.is_empty() || password.contains(is_barred))
-    }
-
-    /// 32 bytes that only those who have this verifier know.
-    pub(crate) fn backup_key(&self) -> Vec<u8> {
-        self.keyed_hash("key", "backup")
-    }
-
-    pub fn parse(text: &str) -> Option<Self> {
-        let [Self::SCHEME, salt, salted] = text.trim().split('$').collect::<Vec<_>>()[..] else { return None };
-        Some(Self { salt: BASE64.decode(salt).ok()?, salted_password: BASE64.decode(salted).ok()? })
-    }
-
-    pub fn for_scram(self) -> Password {
-        Password::new(Some(self.salt), self.salted_password)
-    }
-
-    /// Differs from one verifier to the next, even for the same password.
-    fn quick_hash(&self, password: &str) -> Vec<u8> {
-        self.keyed_hash("password", password)
-    }
-
-    /// For a user who does not exist. Its salt is the same on every node and after a restart, as a real user's is.
-    fn decoy(&self, name: &str) -> Self {
-        let salt = self.keyed_hash("decoy", name)[..SALT_BYTES].to_vec();
-        Self { salt, salted_password: rand::random::<[u8; 32]>().into() }
-    }
-
-    /// One round of HMAC. `text` goes in as the salt, since a password is normalised first, which can take milliseconds.
-    fn keyed_hash(&self, purpose: &str, text: &str) -> Vec<u8> {
-        gen_salted_password(purpose, &[&self.salted_password, text.as_bytes()].concat(), 1)
-    }
-
-    fn matches(&self, password: &str) -> bool {
-        gen_salted_password(password, &self.salt, SCRAM_ITERATIONS).ct_eq(&self.salted_password).into()
-    }
-}
-
-impl fmt::Display for Verifier {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}${}${}", Self::SCHEME, BASE64.encode(&self.salt), BASE64.encode(&self.salted_password))
-    }
-}
-
 /// Flight's handshake answers with the same words as a bearer token, which is thus good on every node.
 fn parse_authorization(header: &[u8]) -> Option<(String, String)> {
     let (_scheme, token) = str::from_utf8(header).ok()?.split_once(' ')?;
     let words = base64::engine::general_purpose::STANDARD_NO_PAD.decode(token.trim().trim_end_matches('=')).ok()?;
     let (name, password) = str::from_utf8(&words).ok()?.split_once(':')?;
     Some((name.to_owned(), password.to_owned()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_password_is_normalised_only_for_the_slow_hash_which_waits_its_turn() {
-        let (ligature, letters) = ("\u{fb01}ne", "fine");
-        let verifier = Verifier::new(letters);
-        assert!(verifier.matches(ligature));
-        assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
-    }
-
-    #[test]
-    fn a_password_that_has_been_right_passes_a_full_queue() {
-        let (queue, verifier) = (Queue::new(1), Verifier::new("right"));
-        queue.prove("user".into(), "right", &verifier);
-        let _guesser = queue.join("user", "wrong", &verifier).unwrap();
-        assert!(queue.join("user", "wrong too", &verifier).is_err());
-        assert!(queue.join("user", "right", &verifier).is_ok());
-    }
 }
