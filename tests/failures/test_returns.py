@@ -1,6 +1,7 @@
 """A node that returns holds nobody up, and gets its producers back. Generations keep what the last one had."""
 
 import os
+import re
 import time
 
 import deltrie
@@ -9,6 +10,7 @@ import pyarrow as pa
 import pytest
 from harness import Producer, eventually
 from harness.faults import preload
+from harness.shop import ROWS, Shop
 
 pytestmark = pytest.mark.slow
 
@@ -91,6 +93,21 @@ def test_a_snapshot_that_was_begun_in_one_generation_is_finished_in_the_next(sta
     assert drafts == [draft]
     cluster.wait_settled()
     assert cluster[3].sql("SELECT count(*) FROM notes") == [(4 * LOT_ROWS,)]
+
+
+def test_a_node_that_returns_has_read_its_shards_before_it_gets_them_all_at_once(start_cluster):
+    shop = Shop(cluster := start_cluster(nodes=4, workers=1))
+    before = shop.status()["generation"]
+    cluster[3].kill()
+    wait_evicted(cluster, cluster[3])
+    shop.change()
+    earlier_log = cluster[3].log()
+    cluster[3].start()
+    cluster.wait_settled()
+    shop.check()
+    (takeover,) = re.findall(r"took shards over.*", cluster[3].log().removeprefix(earlier_log))
+    assert int(re.search(r"preloaded_bytes=(\d+)", takeover)[1]) > 2 * ROWS
+    assert shop.status()["generation"] <= before + 4 and not shop.was_recomputed()
 
 
 def test_a_python_producer_goes_back_to_its_first_node(start_cluster):

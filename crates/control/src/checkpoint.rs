@@ -26,6 +26,8 @@ pub struct CheckpointVote {
     pub wanted_after: Option<Time>,
     /// Whether one of them has no room for views on its disk.
     pub is_crowded: bool,
+    /// Of the shards that are to get other owners after a checkpoint, how many those have read into memory.
+    pub loaded_shards: u32,
 }
 
 impl CheckpointVote {
@@ -33,6 +35,7 @@ impl CheckpointVote {
         self.done = self.done.into_iter().chain(other.done).min();
         self.wanted_after = self.wanted_after.max(other.wanted_after);
         self.is_crowded |= other.is_crowded;
+        self.loaded_shards = self.loaded_shards.saturating_add(other.loaded_shards);
     }
 }
 
@@ -61,7 +64,8 @@ mod tests {
 
     #[test]
     fn a_checkpoint_waits_for_its_slowest_member_and_an_old_wish_starts_no_other() {
-        let wish = |done| CheckpointVote { done: Some(Time(done)), wanted_after: Some(Time::MIN), is_crowded: false };
+        let wish =
+            |done| CheckpointVote { done: Some(Time(done)), wanted_after: Some(Time::MIN), ..Default::default() };
         let begun = Checkpoints::default().after(Time(5), wish(0));
         assert_eq!((begun.saved, begun.target), (Time::MIN, Time(5)));
         let mut some_done = wish(5);

@@ -78,6 +78,11 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// The worker that it is moving to, if that is another.
+    pub fn next_owner(&self) -> Option<Owner> {
+        self.goal.as_ref().map(|goal| goal.owner).filter(|owner| *owner != self.owner)
+    }
+
     /// The copy on `node`, if it has one.
     pub fn replica_on(&self, node: NodeId) -> Option<Replica> {
         self.copies.iter().copied().find(|copy| copy.node == node)

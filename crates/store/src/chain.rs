@@ -33,6 +33,13 @@ pub struct StoredBatch {
     pub chunks: Vec<(ChunkSummary, StoredChunk)>,
 }
 
+/// Names a chunk's bytes, in any copy of its snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChunkId {
+    pub snapshot: SnapshotId,
+    offset: u64,
+}
+
 pub struct StoredChunk {
     snapshot: Snapshot,
     extent: Extent,
@@ -121,6 +128,10 @@ impl Snapshot {
 }
 
 impl StoredChunk {
+    pub fn id(&self) -> ChunkId {
+        ChunkId { snapshot: self.snapshot.description().id, offset: self.extent.offset }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.extent.bytes
     }

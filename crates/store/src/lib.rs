@@ -32,7 +32,7 @@ mod tail;
 mod tests;
 mod writer;
 
-pub use chain::{Snapshot, StoredBatch, StoredChunk};
+pub use chain::{ChunkId, Snapshot, StoredBatch, StoredChunk};
 pub use cover::{Extract, Gap, Holding, cover};
 pub use error::{Damage, Error, Harm, Result};
 pub use folder::{Folder, Identity};

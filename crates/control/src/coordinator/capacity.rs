@@ -22,9 +22,6 @@ const MEASURING_TIME: Duration = Duration::from_secs(2);
 /// A little more than a new owner of one failure owns. That is common, and loading from others' disks would make its start slow.
 const MAX_SHARES_AT_START: f64 = 1.6;
 const ALL_PLACES: f64 = (1_u128 << 64) as f64;
-/// A new owner reads from disk whatever its first ticks touch. On a slow machine that is more than it can keep up with, if it
-/// takes a whole worker's share at once (journal 540).
-const MAX_SWITCHED_BYTES: f64 = 200e6;
 
 impl Coordinator {
     /// Why `leaving` can't be drained along with the members that have been asked to leave already, if it can't.
@@ -146,12 +143,6 @@ impl Coordinator {
             self.total_bytes(now, topology, &shares(topology, &topology.shards, owner), |it| it.stored_bytes);
         let share_bytes = (stored_bytes * f64::from(node.member.workers) / workers.max(1) as f64) as u64;
         (share_bytes > node.capacity_bytes).then_some(share_bytes)
-    }
-
-    /// How many key hashes a worker may gain in one planned switch.
-    pub(super) fn max_switched_width(&self, now: Duration, topology: &Topology) -> u128 {
-        let held = shares(topology, &topology.shards, in_sync_replicas);
-        (ALL_PLACES * MAX_SWITCHED_BYTES / self.total_bytes(now, topology, &held, |it| it.disk.used_bytes)) as u128
     }
 
     /// What all places would take, going by the `bytes` that members use for their `shares`.

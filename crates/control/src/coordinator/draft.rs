@@ -20,36 +20,48 @@ const LONGEST_REST: Duration = Duration::from_secs(20);
 const FRESH: Duration = Duration::from_millis(500);
 /// By this long after a checkpoint, members have said which replicas it has made whole.
 const REPORTS_WAIT: Duration = Duration::from_millis(300);
-/// A switch pauses the ticks, and with them any repair. So while there is one, or most shards are still filling, a
-/// generation lasts this long before the rest switch.
-const MINORITY_WAIT: Duration = Duration::from_secs(10);
-/// New owners are given this long to load their shards before they get more.
-const LOADING_TIME: Duration = Duration::from_secs(10);
+/// Moves that have made no progress for this long are stuck, and the shards that are filled go ahead of them.
+const STUCK_TIME: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
-/// Decides when moving shards switch owners. They do so just after a checkpoint, so that their new owners have next to
-/// nothing to recompute. One is asked for once all are filled. Until then, those that are go with any that comes.
+/// Decides when moving shards switch owners. Each switch pauses the ticks, so all go together, once their new owners have read
+/// them into memory. They do so just after a checkpoint, so that there is next to nothing to recompute. One is asked for once
+/// every copy is filled. Before that, they go with any that comes if only copies that others will hold are still filling.
 #[derive(Default)]
 pub(super) struct Moves {
     not_before: Duration,
-    no_minority_before: Duration,
     fresh_until: Duration,
     reports_due: Duration,
-    /// Whether this generation began with a switch that left filled shards for the next.
-    is_in_steps: bool,
+    /// The topology's revision, and the shards that votes say are loaded.
+    progress: (u64, usize),
+    stuck_at: Duration,
 }
 
 impl Moves {
-    pub fn begin(&mut self, last: Option<&Topology>, topology: &Topology) {
-        let is_switch = last.is_some_and(|last| last.members == topology.members);
-        self.is_in_steps = is_switch && placement::filled_and_filling(topology).0 > 0;
+    pub fn begin(&mut self) {
+        self.progress = (0, 0);
     }
 
     /// Input piles up during a pause, and should be worked off before the next.
     pub fn recovered(&mut self, now: Duration, took: Duration) {
-        let rest = if self.is_in_steps { LOADING_TIME } else { Duration::ZERO };
-        self.not_before = now + (2 * took).clamp(rest, LONGEST_REST);
-        self.no_minority_before = now + MINORITY_WAIT;
+        self.not_before = now + (2 * took).min(LONGEST_REST);
+        self.stuck_at = now + STUCK_TIME;
+    }
+
+    pub fn observe(&mut self, now: Duration, topology: &Topology, loaded_shards: u32) {
+        let progress = (topology.revision, loaded_shards as usize);
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            self.stuck_at = now + STUCK_TIME;
+        }
+    }
+
+    fn are_loaded(&self, topology: &Topology) -> bool {
+        self.progress.1 >= placement::handovers(topology).loadable
+    }
+
+    /// Whether all that is moving is ready to switch.
+    fn are_ready(&self, topology: &Topology) -> bool {
+        placement::can_switch(topology) && self.are_loaded(topology)
     }
 
     pub fn checkpoint_saved(&mut self, now: Duration) {
@@ -60,17 +72,18 @@ impl Moves {
     }
 
     pub fn wants_checkpoint(&self, now: Duration, topology: &Topology) -> bool {
-        now >= self.not_before.max(self.fresh_until) && placement::can_switch(topology)
+        now >= self.not_before.max(self.fresh_until) && self.are_ready(topology)
     }
 
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
         let is_part_due = || {
-            let (filled, filling) = placement::filled_and_filling(topology);
-            let is_mostly_done = filled >= filling && topology.shards_short_of_copies() == 0;
-            let is_worth_a_pause = filled > 0 && (is_mostly_done || now >= self.no_minority_before);
-            is_worth_a_pause && now >= self.reports_due
+            let placement::Handovers { filled, filling, .. } = placement::handovers(topology);
+            // A pause would also hold up a repair.
+            let are_all_filled = filling == 0 && topology.shards_short_of_copies() == 0;
+            let is_worth_a_pause = filled > 0 && (are_all_filled || now >= self.stuck_at);
+            is_worth_a_pause && now >= self.reports_due && self.are_loaded(topology)
         };
-        (self.not_before..self.fresh_until).contains(&now) && (placement::can_switch(topology) || is_part_due())
+        (self.not_before..self.fresh_until).contains(&now) && (self.are_ready(topology) || is_part_due())
     }
 }
 
@@ -113,8 +126,8 @@ impl Coordinator {
         draft.shards = if must_repair || to_pass_over.is_some() {
             let site = Site { returning: self.returning(old, &draft.members), ..self.site(&draft) };
             placement::repair(old, &site, &self.concerns.stall.unloadable())
-        } else if !failed && (placement::can_switch(old) || self.moves.is_due(now, old)) {
-            placement::switch(old, self.max_switched_width(now, old))
+        } else if !failed && (self.moves.are_ready(old) || self.moves.is_due(now, old)) {
+            placement::switch(old)
         } else {
             old.shards.clone()
         };

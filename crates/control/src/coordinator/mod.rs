@@ -209,6 +209,7 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
             let is_calm = self.calm.objection(awake, run, Default::default()).is_none();
+            self.moves.observe(awake, &topology, run.loaded_shards());
             run.wants_checkpoint = is_calm && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
@@ -342,7 +343,7 @@ impl Coordinator {
         self.roster.begin(awake, &topology);
         self.concerns.begin();
         self.to_shed.clear();
-        self.moves.begin(last.topology.as_deref(), &topology);
+        self.moves.begin();
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
         let last = last.topology.as_deref();

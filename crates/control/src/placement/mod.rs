@@ -140,30 +140,37 @@ pub(crate) fn can_switch(topology: &Topology) -> bool {
         && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
 }
 
-/// Of the shards that are to change owners: how many have every copy that they need, and how many don't.
-pub(crate) fn filled_and_filling(topology: &Topology) -> (usize, usize) {
-    let changes_owner = |shard: &&Shard| shard.goal.as_ref().is_some_and(|goal| goal.owner != shard.owner);
-    let moving = topology.shards.iter().filter(changes_owner);
-    let filled = moving.clone().filter(|shard| is_filled(topology, shard)).count();
-    (filled, moving.count() - filled)
+/// How far the shards that are to change owners have come.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Handovers {
+    /// They have every copy that they need.
+    pub filled: usize,
+    /// Those of them that their next owners can read from their own disks.
+    pub loadable: usize,
+    pub filling: usize,
 }
 
-/// Switches filled shards to their goals. A worker gains one shard, or as many as have `max_width` key hashes between them.
-pub(crate) fn switch(topology: &Topology, max_width: u128) -> Vec<Shard> {
-    let mut shards = topology.shards.clone();
-    let mut gains = BTreeMap::<Owner, u128>::new();
-    for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard)) {
-        let (owner, width) = (shard.owner, shard.range.width());
-        let fits = |goal: &mut Goal| {
-            let gain = gains.entry(goal.owner).or_default();
-            *gain += if goal.owner == owner { 0 } else { width };
-            goal.owner == owner || *gain <= max_width.max(width)
-        };
-        if let Some(goal) = shard.goal.take_if(fits) {
-            shard.owner = goal.owner;
-            let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
-            shard.former.extend(dropped.map(|copy| topology.member(copy.node).address.clone()));
+pub(crate) fn handovers(topology: &Topology) -> Handovers {
+    let mut handovers = Handovers::default();
+    for (shard, owner) in topology.shards.iter().filter_map(|shard| Some((shard, shard.next_owner()?))) {
+        if is_filled(topology, shard) {
+            handovers.filled += 1;
+            handovers.loadable += usize::from(shard.replica_on(owner.node).is_some_and(|copy| copy.whole));
+        } else {
+            handovers.filling += 1;
         }
+    }
+    handovers
+}
+
+/// Switches every filled shard to its goal.
+pub(crate) fn switch(topology: &Topology) -> Vec<Shard> {
+    let mut shards = topology.shards.clone();
+    for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard)) {
+        let goal = shard.goal.take().expect("only a shard that has a goal is filled");
+        shard.owner = goal.owner;
+        let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
+        shard.former.extend(dropped.map(|copy| topology.member(copy.node).address.clone()));
     }
     shards
 }

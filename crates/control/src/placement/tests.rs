@@ -62,7 +62,7 @@ fn settle(old: &Topology, members: Vec<Member>) -> Topology {
 
 fn finish(mut topology: Topology) -> Topology {
     topology.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    topology.shards = switch(&topology, u128::MAX);
+    topology.shards = switch(&topology);
     topology.shards.iter_mut().for_each(|shard| shard.former.clear());
     topology
 }
@@ -209,33 +209,12 @@ fn adding_a_node_moves_only_its_share() {
 }
 
 #[test]
-fn a_worker_gains_no_more_at_one_switch_than_it_may_but_at_least_one_shard() {
-    let before = topology(members(0..8, 1, 2), 3, found);
-    let (mut moving, _) = restart(&before, 7, true);
-    moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    let owned = |topology: &Topology| {
-        let node = topology.node_at(&Address::new("host", 7)).unwrap();
-        let shards = topology.shards.iter().filter(|shard| shard.owner == Owner { node, worker: 0 });
-        shards.map(|shard| shard.range.width()).collect::<Vec<_>>()
-    };
-    moving.shards = switch(&moving, 0);
-    assert_eq!(owned(&moving).len(), 1);
-    let half_a_share = HashRange::ALL.width() / 32;
-    for _ in 0..3 {
-        let had: u128 = owned(&moving).iter().sum();
-        moving.shards = switch(&moving, half_a_share);
-        assert!(owned(&moving).iter().sum::<u128>() <= had + half_a_share);
-    }
-    assert_eq!(moving.shards_moving(), 0);
-}
-
-#[test]
 fn shards_switch_only_once_their_copies_are_filled_and_then_all_at_once() {
     let before = topology(members(0..4, 1, 1), 3, found);
     let mut moving = topology(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     assert!(!can_switch(&moving));
     moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    let switched = switch(&moving, u128::MAX);
+    let switched = switch(&moving);
     assert!(switched.iter().all(|shard| shard.goal.is_none()));
     assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() >= 8));
 }
@@ -295,7 +274,7 @@ proptest! {
             prop_assert!(goals.all(|goal| goal.copies.contains(&goal.owner.node)));
             let mut switched = next.clone();
             switched.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-            switched.shards = switch(&switched, u128::MAX);
+            switched.shards = switch(&switched);
             prop_assert!(switched.is_well_formed());
             let staying = crate::topology::machines(topology.members.iter().filter(|it| !topology.draining.contains(&it.address)));
             for (shard, switched) in next.shards.iter().zip(&switched.shards) {

@@ -112,7 +112,10 @@ impl World {
             16 => self.destroy_two_disks(host, other)?,
             17 => self.roll_back_beside_a_voter_that_is_behind(lasts),
             19 => self.views_behind_until = self.now + lasts,
-            20 => (self.wants_checkpoints, self.checkpoint_takes) = (other % 2 == 0, lasts.min(ms(4000))),
+            20 => {
+                (self.wants_checkpoints, self.checkpoint_takes) = (other % 2 == 0, lasts.min(ms(4000)));
+                self.preloading_takes = self.checkpoint_takes / 10;
+            }
             21 => {
                 self.fault(ms(0), Fault::Rivals(host, 3));
                 self.fault(lasts, Fault::Rivals(host, 0));

@@ -76,6 +76,8 @@ enum Bug {
     QueueAsSlowDisk,
     /// A node's answer to a ping does not say whom it misses.
     NoHearsay,
+    /// A node says that it has read the shards that are coming to it, as soon as its disk has them.
+    ColdSwitch,
 }
 
 /// The cluster to simulate.
@@ -152,6 +154,8 @@ struct World {
     wants_checkpoints: bool,
     /// For all members to be done with one.
     checkpoint_takes: Duration,
+    /// For a shard's next owner to read it. A node reads one at a time.
+    preloading_takes: Duration,
     views_behind_until: Duration,
     /// For a node to give up on a link that carries nothing.
     link_report_takes: Duration,
@@ -219,6 +223,7 @@ impl World {
             fetching_takes: Duration::ZERO,
             wants_checkpoints: false,
             checkpoint_takes: Duration::ZERO,
+            preloading_takes: Duration::ZERO,
             views_behind_until: Duration::ZERO,
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,

@@ -3,7 +3,7 @@
 //! Rounds are all-to-all, as in the engine: one can't finish until every member has reached it, and a broken link
 //! spoils the generation. Shards are put together with the store's real [`store::cover`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ pub(super) struct Work {
     held: HashRanges,
     /// The shards in memory, which are up to date through `opened`.
     loaded: HashRanges,
+    /// When it will have read each shard that is coming to it.
+    pub preloaded_at: BTreeMap<HashRange, Duration>,
     /// The generation whose ticks `opened` is among.
     opened_in: Generation,
     pub opened: Time,
@@ -263,10 +265,24 @@ impl World {
         let checkpoints = self.log.ledger.checkpoints;
         let is_saving = open.time.0 < checkpoints.target.0 + self.checkpoint_takes.as_millis() as u64;
         vote.checkpoint.done = is_saving.then_some(checkpoints.saved);
+        vote.checkpoint.loaded_shards = self.preload(host, topology);
         vote.are_views_behind = self.now < self.views_behind_until && !self.has(Bug::HiddenViewLag);
         vote.updates *= u64::from(self.clients_in < u32::MAX);
         vote.checkpoint.wanted_after = self.wants_checkpoints.then_some(self.log.ledger.checkpoints.saved);
         self.report(host, topology, Report::Vote(open.time, vote))
+    }
+
+    /// Begins to read the shards that are coming to `host`, and that it has whole. Says how many it has read.
+    fn preload(&mut self, host: HostId, topology: &Topology) -> u32 {
+        let (now, takes, is_cold) = (self.now, self.preloading_takes, self.has(Bug::ColdSwitch));
+        let me = topology.node_at(&self.hosts[host].address).expect("only members vote");
+        let read_at = &mut self.work(host).preloaded_at;
+        for shard in topology.shards.iter().filter(|shard| shard.next_owner().is_some_and(|owner| owner.node == me)) {
+            if shard.replica_on(me).is_some_and(|copy| copy.whole) && !read_at.contains_key(&shard.range) {
+                read_at.insert(shard.range, read_at.values().copied().fold(now, Duration::max) + takes);
+            }
+        }
+        read_at.values().filter(|at| **at <= now || is_cold).count() as u32
     }
 
     /// Pulls snapshots of some filling copies from their owners.

@@ -6,8 +6,8 @@ use rand::Rng;
 use repr::HashRanges;
 
 use super::faults::Fault;
-use super::tests::shape;
-use super::{Event, HostId, Shape, World, ms};
+use super::tests::{assert_holds_unless, shape};
+use super::{Bug, Checked, Event, HostId, Shape, World, ms};
 use crate::Shard;
 
 const NODES: usize = 12;
@@ -100,21 +100,60 @@ fn copies_are_whole_within_twenty_seconds_of_three_troubles_that_overlap() {
     }
 }
 
+impl World {
+    /// Runs until all is repaired, and says in how many generations `host` gained shards. It must have read each before.
+    fn count_gains(&mut self, host: HostId, limit: Duration) -> Checked<usize> {
+        let address = self.hosts[host].address.clone();
+        let (deadline, mut gains, mut owned, mut read) =
+            (self.now + limit, 0, HashRanges::empty(), HashRanges::empty());
+        while owned.is_empty() || self.unrepaired().is_some() {
+            assert!(self.now < deadline, "{:?}", self.unrepaired());
+            let now = self.now;
+            self.work(host)
+                .preloaded_at
+                .iter()
+                .filter(|(_, at)| **at <= now)
+                .for_each(|(range, _)| read.insert(*range));
+            self.run_for(ms(1))?;
+            let topology = self.topology();
+            let shards = topology.shards.iter().filter(|shard| topology.member(shard.owner.node).address == address);
+            let gained = HashRanges::from_iter(shards.map(|shard| shard.range)).difference(&owned);
+            if !gained.difference(&read).is_empty() {
+                return Err("it was given shards that it had not read".into());
+            }
+            gains += usize::from(!gained.is_empty());
+            owned = owned.union(&gained);
+        }
+        Ok(gains)
+    }
+}
+
 #[test]
-fn a_new_node_takes_shards_over_while_others_are_still_filling() {
-    let mut world = cluster(0, 1);
-    world.wants_checkpoints = true;
-    world.start(NODES);
-    world.time_until(|world| {
-        let topology = world.topology();
-        topology.shards.iter().any(|shard| topology.member(shard.owner.node).address == world.hosts[NODES].address)
+fn a_new_node_reads_all_its_shards_and_gets_them_at_once() {
+    assert_holds_unless(Bug::ColdSwitch, |bug| {
+        let mut world = cluster(0, 1);
+        (world.bug, world.wants_checkpoints, world.preloading_takes) = (bug, true, ms(3000));
+        let before = world.topology().generation;
+        world.start(NODES);
+        assert_eq!(world.count_gains(NODES, ms(100_000))?, 1);
+        assert!(world.topology().generation.0 <= before.0 + 3);
+        Ok(())
     });
-    assert!(world.topology().shards_moving() > 0);
-    let first = world.topology().generation;
-    let took = world.time_until(|world| world.unrepaired().is_none());
-    let switches = (world.topology().generation.0 - first.0) as u32;
-    assert!(switches <= 10 && took <= ms(100_000), "{switches} switches paused the ticks in {took:?}");
-    assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
+}
+
+#[test]
+fn a_restart_costs_at_most_four_generations() {
+    for seed in 0..10 {
+        let mut world = cluster(seed, 0);
+        (world.wants_checkpoints, world.preloading_takes) = (seed % 2 == 0, ms(100 * seed));
+        let (before, host) = (world.topology().generation, 1 + seed as usize);
+        world.plan_restart(0, host);
+        world.run_for(ms(3001)).unwrap();
+        assert_eq!(world.count_gains(host, ms(60_000)), Ok(1), "seed {seed}");
+        let generations = world.topology().generation.0 - before.0;
+        println!("seed {seed}: {generations} generations");
+        assert!(generations <= 4, "seed {seed}");
+    }
 }
 
 #[test]

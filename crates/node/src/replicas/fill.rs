@@ -104,7 +104,7 @@ fn most_urgent_first(local_topology: &LocalTopology) -> Vec<(Fill, Shard)> {
     fills
 }
 
-fn is_behind(core: &Replication, range: HashRange) -> bool {
+pub(super) fn is_behind(core: &Replication, range: HashRange) -> bool {
     let Checkpoints { saved, target, .. } = core.progress.borrow().checkpoints;
     let has_new_base = core.store.pending(range, target).is_some_and(|next| next.description().parent.is_none());
     !has_new_base && core.store.pending(range, saved).is_none() && end_of(&core.store.chain(range)) < saved

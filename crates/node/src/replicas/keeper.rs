@@ -33,7 +33,7 @@ const CROWDED_PERIOD: Duration = Duration::from_secs(300);
 
 /// How far this node is with checkpoints.
 pub struct Keeping {
-    generation: Generation,
+    pub(super) generation: Generation,
     pub vote: CheckpointVote,
     /// The last target for which it has written its own shards' snapshots, or given up on them.
     pub(super) written: Time,
@@ -81,7 +81,7 @@ impl Keeping {
     /// Shards may have changed owners, so a checkpoint that is under way is gone through again. What is done or begun is kept.
     pub fn enter(&mut self, generation: Generation, checkpoints: Checkpoints) {
         self.generation = generation;
-        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
+        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, loaded_shards: 0, ..self.vote };
         self.written = checkpoints.saved;
         self.entered = Instant::now();
         self.level_with_owner = HashRanges::empty();
@@ -96,6 +96,13 @@ impl Keeping {
         if self.generation == generation {
             note(self);
         }
+    }
+
+    /// Says whether that is news.
+    pub(super) fn note_loaded(&mut self, generation: Generation, shards: u32) -> bool {
+        let before = self.vote.loaded_shards;
+        self.note_progress(generation, |it| it.vote.loaded_shards = shards);
+        self.vote.loaded_shards != before
     }
 
     /// Has the next checkpoints leave the views out.

@@ -16,6 +16,7 @@
 //! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
 //! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
 //! | `tails` | every other replica keeps the views' changes since the last checkpoint in memory |
+//! | `preload` | a node that is about to own shards reads their snapshots first |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `back_up`, `upload` | a backup asks for a checkpoint, and each owner uploads the tables in its chains |
@@ -32,6 +33,7 @@ mod lasting;
 mod load;
 mod mirror;
 mod missed;
+mod preload;
 mod refusal;
 mod replication;
 mod restore;

@@ -18,6 +18,7 @@ use super::checkpoint::Held;
 use super::churn::Backlog;
 use super::keeper::Keeping;
 use super::lasting::LastingTasks;
+use super::preload::{Preloaded, preload};
 use super::tails::Tails;
 use super::throttle::Throttle;
 use super::undo::UndoSizes;
@@ -53,6 +54,7 @@ pub struct Replication {
     /// As of the last commit.
     pub(super) held: Mutex<Held>,
     pub(super) tails: Tails,
+    pub(super) preloaded: Preloaded,
     throttle: Throttle,
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
@@ -82,6 +84,7 @@ impl Replication {
             lasting: LastingTasks::default(),
             held: Mutex::default(),
             tails: Tails::default(),
+            preloaded: Preloaded::default(),
             throttle: Throttle::new(Instant::now(), workers.count()),
             disk: Mutex::default(),
             last_room_bytes: Mutex::default(),
@@ -99,6 +102,7 @@ impl Replication {
         tokio::spawn(replication.clone().watch_quota());
         tokio::spawn(replication.clone().retry_failed_reads());
         tokio::spawn(super::fill::fill_replicas(replication.clone()));
+        tokio::spawn(preload(replication.clone()));
         super::serve(&replication);
         replication
     }
@@ -303,7 +307,8 @@ impl Replication {
     /// Says how much more this node could take over.
     fn report_space(&self) {
         // What the allocator keeps is given back before writes have to wait, and rows go to disk.
-        let freeable_bytes = heap::warm_bytes() as u64 + self.workers.spill.spillable_bytes();
+        let freeable_bytes =
+            heap::warm_bytes() as u64 + self.preloaded.size_bytes() + self.workers.spill.spillable_bytes();
         let used_bytes = self.memory.used_bytes().saturating_sub(freeable_bytes);
         let memory = Space { used_bytes, spare_bytes: self.memory.bytes_at(Mark::Inserts).saturating_sub(used_bytes) };
         let usage = self.disk_usage();

@@ -4,6 +4,7 @@
 //! Only the log since the last checkpoint is read, and the views' tails are in memory already.
 //!
 //! The snapshots' chunks go to the workers unread, and are then loaded in the background, or by whoever needs one first.
+//! After a planned move, `preload` has their bytes already.
 //! Their memory counts from the start. If they don't fit, they stay cold. If one turns out to be damaged, the node throws
 //! away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since each
 //! further piece of damage would cost another generation.
@@ -18,7 +19,8 @@ use control::Shard;
 use dataflow::{Plan, StoredBatch, StoredShard, StoredSnapshot};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use repr::{HashRanges, Time};
+use parking_lot::Mutex;
+use repr::{HashRange, HashRanges, Time};
 use store::{Snapshot, StoredChunk};
 use trace::{ChunkCache, ChunkLoader, ChunkSource};
 
@@ -31,7 +33,7 @@ use crate::core::{LocalTopology, blocking};
 use crate::memory::{Mark, Memory, Reservation};
 
 /// Some megabytes. The disk is asked for a step's chunks one step ahead.
-const CHUNKS_A_STEP: usize = 64;
+pub(super) const CHUNKS_A_STEP: usize = 64;
 /// Loading all the chunks takes a core for seconds. The views need that core first, and read only a few of the chunks.
 const WARM_UP_DELAY: Duration = Duration::from_secs(3);
 /// Loading looks for room again after this long.
@@ -73,7 +75,8 @@ async fn restore_worker(
         open(core, local_topology, plan, shard, needs_tables, room_bytes)
     };
     let opened = stream::iter(shards).map(open).buffered(SHARDS_AT_ONCE_A_WORKER).collect::<Vec<_>>().await;
-    let (shards, logs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().unzip();
+    let preloaded_bytes = opened.iter().flatten().map(|opened| opened.preloaded_bytes).sum();
+    let (shards, logs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().map(|it| (it.stored, it.log)).unzip();
     let key_hashes = HashRanges::from_iter(shards.iter().map(|shard| shard.range));
     let count = shards.len();
     let generation = topology.generation;
@@ -91,10 +94,10 @@ async fn restore_worker(
             if let Some(views_through) = views_through {
                 let log_ms = topology.start.0.saturating_sub(topology.checkpoints.saved.0);
                 let views_behind_ms = topology.start.0.saturating_sub(views_through.0);
-                tracing::info!(worker, count, log_ms, views_behind_ms, took = ?began.elapsed(), "took shards over");
+                tracing::info!(worker, count, log_ms, views_behind_ms, preloaded_bytes, took = ?began.elapsed(), "took shards over");
             }
             // The chunks outlive the generation, and so does this.
-            tokio::spawn(warm_up(core.clone(), loaders.into()));
+            tokio::spawn(warm_up(core.clone(), loaders.into(), preloaded_bytes));
             missing.difference(&key_hashes)
         }
         Err(error) => {
@@ -104,8 +107,14 @@ async fn restore_worker(
     }
 }
 
+struct Opened {
+    stored: StoredShard,
+    log: Option<Tables>,
+    preloaded_bytes: u64,
+}
+
 /// A shard's snapshots, and if it `needs_tables` the log after them, unless they are not all there or don't fit in memory.
-/// Snapshots of over `room_bytes` stay cold.
+/// If over `room_bytes` of the snapshots have yet to be read, that much stays cold.
 async fn open(
     core: &Arc<Replication>,
     local_topology: &LocalTopology,
@@ -113,7 +122,7 @@ async fn open(
     shard: Shard,
     needs_tables: bool,
     room_bytes: u64,
-) -> Option<(StoredShard, Option<Tables>)> {
+) -> Option<Opened> {
     let range = shard.range;
     if core.workers.have_met_damage.load(Relaxed) {
         let chain = core.store.chain(range);
@@ -131,19 +140,20 @@ async fn open(
     if is_of_another_build(chain.last()?) {
         tracing::info!(%range, "a shard's views were saved by another build, and are not used");
     }
-    let stays_cold = chain.iter().map(Snapshot::size_bytes).sum::<u64>() > room_bytes;
     let owner = core.clone();
-    let stored = blocking(move || {
-        let chain = chain.iter().map(|snapshot| unread(&owner, snapshot, stays_cold)).collect();
-        StoredShard { range, chain, tail: owner.tails.of(range) }
+    let (stored, preloaded_bytes) = blocking(move || {
+        let preloaded_bytes = owner.preloaded.bytes_of(&chain, range);
+        let stays_cold = chain.iter().map(Snapshot::size_bytes).sum::<u64>() > preloaded_bytes + room_bytes;
+        let chain = chain.iter().map(|snapshot| unread(&owner, snapshot, range, stays_cold)).collect();
+        (StoredShard { range, chain, tail: owner.tails.of(range) }, preloaded_bytes)
     })
     .await;
     if !needs_tables {
-        return Some((stored, None));
+        return Some(Opened { stored, log: None, preloaded_bytes });
     }
     for _ in 0..LOG_ATTEMPTS {
         if let Ok(log) = read_log(core, local_topology, plan, &shard, through).await {
-            return Some((stored, Some(log)));
+            return Some(Opened { stored, log: Some(log), preloaded_bytes });
         }
         tokio::time::sleep(LOG_RETRY).await;
     }
@@ -172,14 +182,19 @@ async fn catch_up(core: &Replication, LocalTopology { topology, me, .. }: &Local
     }
 }
 
-fn unread(core: &Arc<Replication>, snapshot: &Snapshot, stays_cold: bool) -> StoredSnapshot {
-    let source = |chunk: StoredChunk| -> Box<dyn ChunkSource> {
-        let memory = (!stays_cold).then(|| core.memory.reserve(chunk.size_bytes()));
-        Box::new(UnreadChunk { core: core.clone(), chunk, memory })
+fn unread(core: &Arc<Replication>, snapshot: &Snapshot, range: HashRange, stays_cold: bool) -> StoredSnapshot {
+    let source = |key_hashes: HashRange, chunk: StoredChunk| -> Box<dyn ChunkSource> {
+        // The snapshot may be of a wider shard, whose other parts need their own.
+        let preloaded = key_hashes.overlaps(range).then(|| core.preloaded.take(&chunk)).flatten();
+        let memory = match preloaded {
+            Some(_) => Some(core.memory.reserve(0)),
+            None => (!stays_cold).then(|| core.memory.reserve(chunk.size_bytes())),
+        };
+        Box::new(UnreadChunk { core: core.clone(), chunk, preloaded: Mutex::new(preloaded), memory })
     };
     let batch = |store::StoredBatch { spine, chunks }| StoredBatch {
         spine,
-        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(chunk))).collect(),
+        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(summary.key_hashes(), chunk))).collect(),
     };
     let store::Description { through, since, .. } = snapshot.description();
     let batches = snapshot.batches().map(batch).collect();
@@ -189,13 +204,15 @@ fn unread(core: &Arc<Replication>, snapshot: &Snapshot, stays_cold: bool) -> Sto
 struct UnreadChunk {
     core: Arc<Replication>,
     chunk: StoredChunk,
+    preloaded: Mutex<Option<Bytes>>,
     /// `None` if it stays cold.
     memory: Option<Reservation>,
 }
 
 impl ChunkSource for UnreadChunk {
     fn read(&self) -> Option<Bytes> {
-        self.chunk.read()
+        let preloaded = self.preloaded.lock().take();
+        preloaded.or_else(|| self.chunk.read())
     }
 
     fn cache(&self) -> Option<Arc<ChunkCache>> {
@@ -203,7 +220,9 @@ impl ChunkSource for UnreadChunk {
     }
 
     fn prefetch(&self) {
-        self.chunk.prefetch();
+        if self.preloaded.lock().is_none() {
+            self.chunk.prefetch();
+        }
     }
 
     fn report_unreadable(&self) {
@@ -213,13 +232,15 @@ impl ChunkSource for UnreadChunk {
     }
 }
 
-async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>) {
+/// The throttle has been paid for `preloaded_bytes` of it already.
+async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>, mut preloaded_bytes: u64) {
     tokio::time::sleep(WARM_UP_DELAY).await;
     while !loaders.is_empty() {
         let memory = core.memory.clone();
         let loaded_bytes;
         (loaded_bytes, loaders) = blocking(move || (load_some(&memory, &mut loaders), loaders)).await;
         match loaded_bytes {
+            Some(bytes) if bytes as u64 <= preloaded_bytes => preloaded_bytes -= bytes as u64,
             Some(bytes) => core.throttle(bytes).await,
             None => tokio::time::sleep(WARM_UP_PAUSE).await,
         }
