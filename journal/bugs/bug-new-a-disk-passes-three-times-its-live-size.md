@@ -21,7 +21,8 @@ Shortening them whenever increments were large wrote more to bases than to the l
 A worker that has lost half its live size asks for a checkpoint at once, and not after 10 s.
 
 A model that attacked this fix found that new keys for one table waited 5 s for another's churn, since any upsert may retract. Now only the tables wait that have lately retracted much, as the writer's node sees it in its own shards.
-So a table whose churn all falls on another node's shards is not slowed.
+So a table whose churn all fell on another node's shards was not slowed, and nor was any that was written through a node that owned nothing.
+The owner that is behind therefore names the tables in its vote, as one bit each of 64. A table that shares a bit with one of them waits too.
 
 Two nodes, debug builds, and a machine with three times as much work as cores, so the times are rough. The disk was weighed every 50 ms.
 

@@ -95,3 +95,27 @@ def test_new_keys_pass_another_tables_churn_that_waits_for_a_checkpoint(start_cl
             last = inserting.write(number + 1, {"k": np.arange(25) + 25 * number, "body": BODIES[:25]})
         assert last["time"] < churning.ack()["time"]
     stuck.unlink()
+
+
+@pytest.mark.parametrize("writer", [0, 1])
+def test_churn_waits_for_a_checkpoint_though_it_all_falls_on_another_node(start_cluster, writer):
+    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 2, "--memory", "2GiB"])
+    stuck = cluster.dir / "stuck"
+    for node in cluster.nodes:
+        preload(node, "stuck_snapshots.c", f"STUCK_SNAPSHOTS={stuck}")
+    node = cluster.restart_all().wait_settled()[writer]
+    node.sql(f"{TABLES['upserts']}; CREATE TABLE t (n INT)")
+    stuck.touch()
+
+    def replace_the_only_row():
+        return {"place": [1], "id": [1], "body": [os.urandom(1 << 20).hex()]}
+
+    with Producer(node, "notes") as churning, Producer(node, "t") as inserting:
+        for number in range(1, 9):
+            churning.send(number, replace_the_only_row())
+            time.sleep(1)
+            inserted = inserting.write(number, {"n": [number]})
+            if has_waited := inserted["time"] < churning.ack()["time"]:
+                break
+    stuck.unlink()
+    assert has_waited

@@ -111,11 +111,38 @@ pub struct Pressure {
     pub deletes: Headroom,
     /// With its reserve. A large write may overdraw the room above, but not this.
     pub spare_disk_bytes: u64,
+    /// Those whose retractions wait, if deletes have room only [after a checkpoint](Headroom::AFTER_CHECKPOINT).
+    pub outrun_tables: TableFilter,
+}
+
+/// A set of tables that has a fixed size, and so may seem to hold others too. Any 64 that were created in a row are told apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableFilter(u64);
+
+impl TableFilter {
+    fn bit(table: repr::ArrangementId) -> u64 {
+        1 << (table.0 % u64::from(u64::BITS))
+    }
+
+    pub fn may_contain(self, table: repr::ArrangementId) -> bool {
+        self.0 & Self::bit(table) != 0
+    }
+}
+
+impl FromIterator<repr::ArrangementId> for TableFilter {
+    fn from_iter<I: IntoIterator<Item = repr::ArrangementId>>(tables: I) -> Self {
+        Self(tables.into_iter().fold(0, |bits, table| bits | Self::bit(table)))
+    }
 }
 
 impl Default for Pressure {
     fn default() -> Self {
-        Self { inserts: Headroom::default(), deletes: Headroom::default(), spare_disk_bytes: u64::MAX }
+        Self {
+            inserts: Headroom::default(),
+            deletes: Headroom::default(),
+            spare_disk_bytes: u64::MAX,
+            outrun_tables: TableFilter::default(),
+        }
     }
 }
 
@@ -220,6 +247,7 @@ impl Vote {
         self.pressure.inserts = self.pressure.inserts.min(other.pressure.inserts);
         self.pressure.deletes = self.pressure.deletes.min(other.pressure.deletes);
         self.pressure.spare_disk_bytes = self.pressure.spare_disk_bytes.min(other.pressure.spare_disk_bytes);
+        self.pressure.outrun_tables.0 |= other.pressure.outrun_tables.0;
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
         self.are_views_behind |= other.are_views_behind;

@@ -91,7 +91,12 @@ impl Default for Progress {
             last_reopened: Time::MIN,
             catalog: Arc::new(Catalog::empty_at(repr::Version::OLDEST)),
             catalog_version: 0,
-            pressure: Pressure { inserts: Headroom::NONE_YET, deletes: Headroom::NONE_YET, spare_disk_bytes: 0 },
+            pressure: Pressure {
+                inserts: Headroom::NONE_YET,
+                deletes: Headroom::NONE_YET,
+                spare_disk_bytes: 0,
+                ..Pressure::default()
+            },
             checkpoints: Checkpoints::default(),
             failure: None,
         }

@@ -65,7 +65,7 @@ impl Churn {
         }
     }
 
-    /// Those whose writes are to wait, whichever owner is behind. This node's shards stand for all.
+    /// Those whose writes are to wait, if this node is behind.
     pub fn churned_tables(&self) -> BTreeSet<ArrangementId> {
         let mut tables = BTreeSet::from_iter(self.by_table.iter().map(|(table, bytes)| (*bytes, *table)));
         let mut spared_bytes = self.by_table.values().sum::<u64>() / SPARED_SHARE;

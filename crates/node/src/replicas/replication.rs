@@ -150,15 +150,10 @@ impl Replication {
         }
     }
 
-    /// Whether retractions are so far ahead of the checkpoints that they should wait.
-    pub fn is_outrun(&self) -> bool {
-        self.backlog() == Backlog::HoldsWritesBack
-    }
-
-    /// The tables whose retractions must wait for a checkpoint.
-    pub fn paced_tables(&self) -> BTreeSet<repr::ArrangementId> {
-        let must_wait = self.progress.borrow().pressure.deletes == control::Headroom::AFTER_CHECKPOINT;
-        if must_wait { self.keeping.lock().churn.churned_tables() } else { BTreeSet::new() }
+    /// The tables whose retractions should wait on every node, if those in this node's shards are far ahead of the checkpoints.
+    pub fn outrun_tables(&self) -> Option<control::TableFilter> {
+        let is_outrun = self.backlog() == Backlog::HoldsWritesBack;
+        is_outrun.then(|| self.keeping.lock().churn.churned_tables().into_iter().collect())
     }
 
     /// The size at which a tick is too full for writes that may retract. Three are sealed before the first can hold any back.

@@ -191,7 +191,8 @@ impl Gauge {
         };
         self.freeing.extend_wait(&mut self.deletes[1], now, self.since, disk.spare_bytes());
         let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
-        let deletes = if parts.replication.is_outrun() { deletes.min(Headroom::AFTER_CHECKPOINT) } else { deletes };
+        let outrun_tables = parts.replication.outrun_tables();
+        let deletes = if outrun_tables.is_some() { deletes.min(Headroom::AFTER_CHECKPOINT) } else { deletes };
 
         let refused = inserts.full();
         match (std::mem::replace(&mut self.refused, refused), refused) {
@@ -199,7 +200,7 @@ impl Gauge {
             (Some(resource), None) => tracing::info!(%resource, "this node has room for inserts again"),
             _ => {}
         }
-        Pressure { inserts, deletes, spare_disk_bytes }
+        Pressure { inserts, deletes, spare_disk_bytes, outrun_tables: outrun_tables.unwrap_or_default() }
     }
 }
 

@@ -121,8 +121,6 @@ impl Shell {
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
                 let quota = Quota { retracting_bytes: replication.max_retracting_tick_bytes(quota.copies), ..quota };
-                let paced_tables = replication.paced_tables();
-                ingest.admission.lock().paced_tables = paced_tables;
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
                 ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));

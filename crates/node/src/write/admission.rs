@@ -90,13 +90,13 @@ impl Quota {
 
     /// Whether `write` should wait until a checkpoint has freed what others retracted. A tick has room for small statements
     /// all the same, and for a few small batches.
-    fn awaits_checkpoint(&self, write: &Write, sealed_bytes: u64, paced_tables: &BTreeSet<ArrangementId>) -> bool {
+    fn awaits_checkpoint(&self, write: &Write, sealed_bytes: u64) -> bool {
         let (earlier_bytes, max_wait) = match write.author {
             Author::Statement { .. } => (0, MAX_WAIT_UNDER_LOCKS),
             Author::Producer { .. } => (sealed_bytes, MAX_WAIT_FOR_CHECKPOINT),
         };
         self.pressure.deletes == Headroom::AFTER_CHECKPOINT
-            && write.parts.iter().any(|part| paced_tables.contains(&part.arrangement()))
+            && write.parts.iter().any(|part| self.pressure.outrun_tables.may_contain(part.arrangement()))
             && earlier_bytes + write.size_bytes as u64 > MIN_TICK_BYTES_A_WORKER
             && write.arrived.elapsed() < max_wait
             && may_retract(write)
@@ -182,8 +182,6 @@ pub struct Admission {
     next_number: u64,
     pub acknowledged_updates: u64,
     pub backpressure: Backpressure,
-    /// Those whose retractions have outrun the checkpoints.
-    pub paced_tables: BTreeSet<ArrangementId>,
 }
 
 impl Admission {
@@ -203,7 +201,6 @@ impl Admission {
             next_number: 0,
             acknowledged_updates: 0,
             backpressure: Backpressure::default(),
-            paced_tables: BTreeSet::new(),
         }
     }
 
@@ -343,7 +340,7 @@ impl Admission {
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes))
                     if self.is_slowed(&write, tick.time)
-                        || quota.awaits_checkpoint(&write, sealed.bytes, &self.paced_tables)
+                        || quota.awaits_checkpoint(&write, sealed.bytes)
                         || sealed.replaces_too_much_for(&write, bytes) =>
                 {
                     sealed.backlog |= sealed.replaces_too_much_for(&write, bytes);
@@ -690,7 +687,7 @@ mod tests {
 
     fn bytes_for(write: &Write, spare_disk_bytes: u64) -> Option<u64> {
         let room = Headroom::BytesAWorker(1 << 20);
-        let pressure = Pressure { inserts: room, deletes: room, spare_disk_bytes };
+        let pressure = Pressure { inserts: room, deletes: room, spare_disk_bytes, ..Pressure::default() };
         Quota { updates: 1, pressure, workers: 1, copies: 3, retracting_bytes: u64::MAX }.bytes_for(write, 0).ok()
     }
 

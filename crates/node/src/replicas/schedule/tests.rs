@@ -158,7 +158,12 @@ fn a_little_waste_calls_for_a_base_only_while_deletes_wait_for_room() {
 fn a_disk_on_which_only_tiny_deletes_fit_is_full() {
     let is_full = |bytes| {
         let deletes = Headroom::BytesAWorker(bytes);
-        let pressure = Pressure { inserts: Headroom::Full(Resource::Disk), deletes, spare_disk_bytes: 2 * bytes };
+        let pressure = Pressure {
+            inserts: Headroom::Full(Resource::Disk),
+            deletes,
+            spare_disk_bytes: 2 * bytes,
+            ..Pressure::default()
+        };
         matches!(Disks::of(pressure, false, 2, 1), Disks::Full { .. })
     };
     assert_eq!([0, MIB / 4, 50 * MIB].map(is_full), [true, true, false]);
