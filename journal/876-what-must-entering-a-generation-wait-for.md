@@ -22,6 +22,8 @@ could have got the next generation's stamp, and the folder would have been refus
 
 Snapshots are promoted in the background too. Only a node that gains shards waits for that.
 
+**The gain.** Of two nodes under a stream of inserts, one had syncs of a second, and the other was restarted four times. The slow one took 1.0 to 2.0 s to enter and rebuild on 7f0a0307, and now 15 to 62 ms.
+
 **Checks.** The store's model enters a generation at any call of an append, fails any call, crashes, undoes cuts, and demands that entering makes no call at all.
 The simulation's disks now undo a segment's cut at a loss of power, which happened 16 times in 150 seeds. It can't interrupt an append, since it has one thread.
 
@@ -39,6 +41,9 @@ The simulation's disks now undo a segment's cut at a loss of power, which happen
 | **Empty the connection, prove it, and hand it on** (`exchange::mesh::link`) | It is then treated just like a new one, so nothing about fencing or blame changes. |
 
 Both ends write a mark and discard up to the other's, and the end that was dialled then answers. That is one round trip, beside the takeover. If it is not over in 500 ms, the link is dialled as before.
+
+**The gain is not shown.** With one node of three delayed by 50 ms, entering took 104 to 113 ms on 7f0a0307, and 105 to 119 ms now: the marks take the round trip that the handshake took. So all that is gained is the open window.
+A batch of 2 MB that met a join took 1.5 to 1.6 s before, and 0.8 to 1.1 s now, in three runs each. But joins now also wait for calm, and the batches just before took 0.8 s against 0.3, so those runs don't tell the two apart.
 
 **The cost.** What a discarded tick had queued is sent before the mark. A link that has gone silent unseen delays its generation by those 500 ms. Linux still shrinks the window of a connection that has been idle
 for a timeout, unless `tcp_slow_start_after_idle` is off, so after a long pause only the handshake is saved.

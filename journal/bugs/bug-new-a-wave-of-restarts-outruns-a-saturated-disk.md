@@ -16,6 +16,7 @@
 **Fix:** A copy of a shard that is short of copies, and that no checkpoint has made whole within a second, fetches the ticks that it missed from another copy's log (`replicas::missed`).
 They become an ordinary segment of the generation that committed them, so the format is the same. It is synced before it gets its name. A start trusts no tick that two segments hold, so the store refuses
 ticks that it may ever have logged, as after damage. Those still wait for a checkpoint, and so does a disk that is nearly full, or a cluster at its first version.
+That checkpoint no longer begins its snapshots again at each restart ([875](../875-what-may-a-returning-node-cost-the-others.md)), so it ends unless their owners keep changing.
 A copy also needed snapshots up to the last checkpoint, even if its owner had none. It now needs only those that the owner has.
 
 One record for a whole gap would have been simpler, and so would an increment. But a checkpoint that is under way often falls inside the gap, and neither can be cut there.
