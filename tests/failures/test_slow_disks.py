@@ -1,8 +1,10 @@
 """Writes go on beside a very slow disk that can't be left out, and a busy disk is not taken for a failing one."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from harness.faults import with_slow_disk_switch
 
 # A checkpoint is due after 30 s, and its files need dozens of syncs.
@@ -46,3 +48,19 @@ def test_the_copying_for_a_join_does_not_make_disks_seem_to_fail(start_cluster):
     assert max(worst_ms) >= 200
     # The real disk underneath may stall now and then.
     assert sum(ms > FAILING_SYNC_MS for ms in worst_ms) < len(worst_ms) / 4, worst_ms
+
+
+def test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second(start_cluster):
+    cluster = start_cluster()
+    switches = [with_slow_disk_switch(node) for node in cluster.nodes]
+    cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t (s TEXT)")
+    for switch in switches:
+        switch.touch()
+    cluster.add_node()
+    joined = served = time.monotonic()
+    while served < joined + 60:
+        with contextlib.suppress(psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown):
+            cluster[0].sql("INSERT INTO t VALUES ('a')")
+            served = time.monotonic()
+        assert time.monotonic() < served + 30, "no write succeeded for 30 s"
+    assert [node["up"] for node in cluster[0].status()["nodes"]] == [True] * 4

@@ -1,12 +1,8 @@
 """Known issues in which a promise is kept only in part. Each test is expected to fail, and the README describes it."""
 
-import contextlib
-import time
-
-import psycopg
 from harness import eventually
 from harness.faults import with_slow_disk_switch
-from harness.known import KnownIssue, known_issue, known_outage
+from harness.known import known_issue, known_outage
 
 pytestmark = known_issue
 
@@ -31,19 +27,3 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
             switch.unlink()
         ((rows,),) = eventually(lambda: cluster[0].sql("SELECT count(*) FROM t"))
         assert acknowledged <= rows <= min(acknowledged + 1, 5)
-
-
-def test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second(start_cluster):
-    cluster = start_cluster()
-    switches = [with_slow_disk_switch(node) for node in cluster.nodes]
-    cluster.restart_all().wait_settled()[0].sql(TABLE)
-    for switch in switches:
-        switch.touch()
-    cluster.add_node()
-    joined = served = time.monotonic()
-    while served < joined + 60:
-        with contextlib.suppress(psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown):
-            cluster[0].sql("INSERT INTO t VALUES ('a')")
-            served = time.monotonic()
-        if time.monotonic() > served + 30:
-            raise KnownIssue("no write succeeded for 30 s")

@@ -76,7 +76,10 @@ impl Coordinator {
     pub(super) fn review(&mut self, now: Duration, out: &mut Vec<Action>) {
         let topology = self.ledger.topology.clone();
         let verdict = topology.as_ref().map(|topology| self.take_verdict(now, topology, out));
-        if matches!(self.phase, Phase::Beginning) {
+        // A successor may keep members that this node would have to leave out.
+        if matches!(self.phase, Phase::Beginning)
+            || verdict.as_ref().is_some_and(|it| matches!(it.lead, Lead::PassTo(_)))
+        {
             return;
         }
         let drafted = match topology.zip(verdict) {
