@@ -204,7 +204,7 @@ impl Coordinator {
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
         let is_joining = members != topology.members;
-        let is_filled = || placement::handovers(topology).filled > 0;
+        let is_filled = || placement::can_switch(topology) || placement::handovers(topology).filled > 0;
         let objection = self.objection_to_plans(now);
         self.calm.count(
             now,

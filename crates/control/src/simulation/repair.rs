@@ -157,6 +157,17 @@ fn a_restart_costs_at_most_four_generations() {
 }
 
 #[test]
+fn copies_that_move_without_their_owners_wait_no_longer_for_calm_than_others() {
+    let mut world = cluster(0, 0);
+    world.wants_checkpoints = true;
+    world.plan_restart(0, 1);
+    world.time_until(|world| world.topology().cause == "shards are moving");
+    assert!(world.topology().shards_moving() > 0 && world.topology().shards.iter().all(|it| it.next_owner().is_none()));
+    world.views_behind_until = Duration::MAX;
+    world.await_repair(ms(30_000)).unwrap();
+}
+
+#[test]
 fn shards_move_back_while_nodes_restart_in_turn() {
     let mut world = cluster(0, 0);
     world.wants_checkpoints = true;
