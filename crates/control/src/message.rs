@@ -125,6 +125,10 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn merge(&mut self, other: &Tally) {
+        // The path is that of the vote which the others wait for, and which is the latest of its tick.
+        if (other.voted, self.vote.path.length()) < (self.voted, other.vote.path.length()) {
+            self.vote.path.clone_from(&other.vote.path);
+        }
         self.voted = self.voted.min(other.voted);
         self.vote.merge(&other.vote);
         self.wake_after = self.wake_after.max(other.wake_after);

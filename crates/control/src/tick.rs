@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use exchange::Address;
+use exchange::{Address, CriticalPath};
 use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,8 @@ pub struct Commit {
     pub demand: Demand,
     /// What this tick's round, or a later tick's, cost the busiest workers.
     pub cost: RoundCost,
+    /// What the newest of the ticks that commit together waited for.
+    pub path: CriticalPath,
     /// As in [`Vote`], by this tick's votes or a later tick's.
     pub last_reopened: Time,
     /// The catalog's version after this tick or a later one. It shows whether a tick's edit was made.
@@ -199,6 +201,8 @@ pub struct Vote {
     /// The longest that any of the tick's input had waited when the tick opened.
     pub waited_ms: u32,
     pub cost: RoundCost,
+    /// What the vote waited for.
+    pub path: CriticalPath,
     /// The generation's latest tick whose views may have changed after some worker had finished with them.
     pub last_reopened: Time,
 }

@@ -21,6 +21,7 @@
 
 mod address;
 mod connection;
+mod critical_path;
 mod error;
 mod mesh;
 mod names;
@@ -34,6 +35,7 @@ mod wire;
 
 pub use address::Address;
 pub use connection::{ClusterId, Tls};
+pub use critical_path::{Cause, CriticalPath, Wait};
 pub use error::Error;
 pub use mesh::{Channel, Member, Mesh, Port};
 pub use network::{Network, NetworkConfig, Traffic};

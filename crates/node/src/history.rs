@@ -3,15 +3,19 @@
 //! All of it comes from what every member hears anyway, in commits and topologies. So any node can tell it, at no cost to the
 //! others, and also while it can reach none of them. It is bounded, and ends with the process.
 
+pub mod waits;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use control::{Demand, Topology};
+use exchange::CriticalPath;
 use serde::Serialize;
 
 use crate::Status;
 use crate::start::Parts;
+use waits::{Awaited, Wait};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 const LOOKS_A_SAMPLE: usize = 5;
@@ -21,7 +25,7 @@ const MAX_SAMPLES: usize = 900;
 const MAX_EVENTS: usize = 200;
 
 /// One second. The parts of `freshness_ms` are those of its slowest tick.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Sample {
     /// When it ended, by this node's clock.
     pub time: u64,
@@ -44,6 +48,8 @@ pub struct Sample {
     pub lagging_ms: f64,
     /// With no commit at all.
     pub stalled_ms: f64,
+    /// What the slowest tick's oldest write waited for, on any node, the longest first.
+    pub waits: Arc<[Wait]>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -81,6 +87,10 @@ pub(crate) struct History {
     /// The second that is under way, and its updates so far.
     current: (Sample, u64),
     generation_updates: u64,
+    /// The generation's, in order.
+    members: Vec<exchange::Address>,
+    /// Whether it has yet to commit a tick.
+    is_new_generation: bool,
 }
 
 /// Notices changes, and ends each second, for as long as the node runs.
@@ -103,7 +113,7 @@ pub(crate) async fn keep(parts: Arc<Parts>) {
 
 impl History {
     pub fn samples(&self) -> Vec<Sample> {
-        self.samples.iter().copied().collect()
+        self.samples.iter().cloned().collect()
     }
 
     pub fn events(&self) -> Vec<Event> {
@@ -111,7 +121,8 @@ impl History {
     }
 
     pub fn enter(&mut self, topology: &Topology) {
-        self.generation_updates = 0;
+        (self.generation_updates, self.is_new_generation) = (0, true);
+        self.members = topology.members.iter().map(|member| member.address.clone()).collect();
         // Only an eviction's cause names an absent node. Their number also grows for a node that was itself away.
         let lost_a_node =
             topology.absent.iter().any(|member| topology.cause.starts_with(&format!("{} ", member.address)));
@@ -120,7 +131,8 @@ impl History {
     }
 
     /// Counts a tick that has committed, while the stalest view was behind by `lag`.
-    pub fn count(&mut self, demand: Demand, timing: Timing, lag: Duration) {
+    pub fn count(&mut self, demand: Demand, timing: Timing, path: &CriticalPath, lag: Duration) {
+        let queue = if std::mem::take(&mut self.is_new_generation) { Awaited::Generation } else { Awaited::Queue };
         let (sample, updates) = &mut self.current;
         *updates += demand.updates.saturating_sub(std::mem::replace(&mut self.generation_updates, demand.updates));
         sample.ticks += 1;
@@ -135,6 +147,7 @@ impl History {
                 computing_ms: millis(timing.computed),
                 saving_ms: millis(timing.voted.saturating_sub(timing.computed)),
                 committing_ms: millis(timing.committed.saturating_sub(timing.voted)),
+                waits: waits::named(path, &self.members, [(queue, queued_ms), (Awaited::View, millis(lag))]),
                 ..*sample
             };
         }
@@ -221,12 +234,22 @@ mod tests {
     fn a_second_has_the_sum_of_its_ticks_updates_and_the_parts_of_the_slowest() {
         let (mut history, ms) = (History::default(), Duration::from_millis);
         let timing = |committed| Timing { waited: ms(1), computed: ms(10), voted: ms(12), committed: ms(committed) };
-        history.count(Demand { updates: 100, waited_ms: 70, backlog: true }, timing(20), ms(500));
-        history.count(Demand { updates: 300, waited_ms: 5, backlog: false }, timing(60), ms(0));
+        history.count(
+            Demand { updates: 100, waited_ms: 70, backlog: true },
+            timing(20),
+            &CriticalPath::default(),
+            ms(500),
+        );
+        history.count(
+            Demand { updates: 300, waited_ms: 5, backlog: false },
+            timing(60),
+            &CriticalPath::default(),
+            ms(0),
+        );
         history.end_sample(ms(2000), ms(1));
         history.end_sample(ms(1000), ms(1001));
 
-        let [busy, stalled] = history.samples()[..] else { panic!("two seconds have ended") };
+        let [busy, stalled] = &history.samples()[..] else { panic!("two seconds have ended") };
         assert_eq!((busy.updates_per_s, busy.ticks, busy.full_ticks, busy.freshness_ms), (150.0, 2, 1, 590.0));
         assert_eq!(busy.lagging_ms, 500.0);
         assert_eq!([busy.queued_ms, busy.computing_ms, busy.saving_ms, busy.committing_ms], [70.0, 10.0, 2.0, 8.0]);

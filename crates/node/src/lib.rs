@@ -22,6 +22,7 @@ mod status;
 mod system;
 mod tasks;
 mod tick;
+mod tracer;
 mod workers;
 mod write;
 
@@ -44,6 +45,7 @@ pub use deadline::{
 };
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
+pub use history::waits::{Awaited, Wait};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};

@@ -92,6 +92,7 @@ async fn assemble(config: Config) -> Result<Arc<Parts>> {
     tokio::spawn(parts.ingest.clone().trim_idle_producers(parts.workers.clone(), parts.config.producer_idle_time));
     status::serve(&parts);
     tokio::spawn(history::keep(parts.clone()));
+    tokio::spawn(parts.workers.tracer.clone().keep_beat());
     tokio::spawn(healing::watch(parts.clone()));
 
     let running = parts.clone();

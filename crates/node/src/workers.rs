@@ -23,6 +23,7 @@ use crate::growth::Growth;
 use crate::memory::spill::{Mover, Spill};
 use crate::memory::{Mark, Memory, turns};
 use crate::system::{CpuClock, Effort, thread_cpu_time, thread_work_time};
+use crate::tracer::{Tracer, Trail};
 use readers::WaitingReader;
 
 /// What a worker's thread owns.
@@ -35,6 +36,7 @@ pub struct WorkerState {
     /// The last time that the worker was told is committed, and the plan at that time.
     pub committed: Time,
     pub plan: Arc<Plan>,
+    pub trail: Trail,
     pub longest_step: Duration,
     pub effort: Effort,
     /// The part of that which went into computing each arrangement. Merging is not in it.
@@ -67,6 +69,7 @@ pub struct Workers {
     handles: Vec<Handle>,
     pub causes: Arc<Causes>,
     pub spill: Arc<Spill>,
+    pub tracer: Arc<Tracer>,
     /// Set for good once a snapshot's chunk can't be read. Snapshots are then verified before they are taken over.
     pub have_met_damage: AtomicBool,
     /// The last tick that they have been given.
@@ -87,11 +90,15 @@ struct Wake {
     notify: Notify,
     /// Whether it has been called since it last began a step.
     is_pending: AtomicBool,
+    /// When that first happened.
+    called: Mutex<Option<Instant>>,
 }
 
 impl Wake {
     fn call(&self) {
-        self.is_pending.store(true, Relaxed);
+        if !self.is_pending.swap(true, Relaxed) {
+            *self.called.lock() = Some(Instant::now());
+        }
         self.notify.notify_one();
     }
 }
@@ -131,6 +138,7 @@ impl Workers {
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
+        let tracer = Arc::<Tracer>::default();
         let overflow_bytes = Arc::<[AtomicUsize]>::from_iter((0..count).map(|_| AtomicUsize::new(0)));
         let start = |index: usize| {
             let overflow_bytes = overflow_bytes.clone();
@@ -151,6 +159,8 @@ impl Workers {
             let woken = wake.clone();
             let woken_by_move = wake.clone();
             let mover = Mover::new(spill.clone(), index, move || woken_by_move.call());
+            let trail = Trail::new(tracer.clone());
+            _ = jobs.send(Box::new(move |worker_state: &mut WorkerState| worker_state.trail = trail) as Job);
             let work = async move {
                 dataflow::observe_work(observer(observed_causes, under_way.clone()));
                 // Every worker knows the same, so the first speaks for the node.
@@ -165,6 +175,7 @@ impl Workers {
             handles: (0..count).map(start).collect::<std::io::Result<_>>()?,
             causes,
             spill,
+            tracer,
             have_met_damage: AtomicBool::new(false),
             last_opened: Mutex::default(),
         })
@@ -391,7 +402,9 @@ async fn run(
             })
             .unwrap_or(Step::Idle);
         sql::under_way::set(None);
+        worker_state.trail.set_time_spent_moving(mover.waited);
         while let Some(event) = worker_state.worker.poll() {
+            worker_state.trail.hear(&event);
             if matches!(event, Event::Loaded) {
                 worker_state.loaded = true;
                 worker_state.recomputations += worker_state.worker.recomputations().len() as u64;
@@ -411,7 +424,9 @@ async fn run(
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();
+            let slept = Instant::now();
             wake.notify.notified().await;
+            worker_state.trail.wake(slept, wake.called.lock().unwrap_or(slept));
         }
         host::take_time().await;
     }

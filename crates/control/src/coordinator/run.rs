@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use exchange::{Cause, CriticalPath, Wait};
 use repr::{Parity, Time};
 
 use super::Action;
@@ -39,6 +40,8 @@ pub(super) struct Run {
     /// The latest ticks, each with the uptime at its opening. Unlike `opened_at`, that counts this process's pauses.
     latest_ticks: VecDeque<(Time, Duration)>,
     proposing: bool,
+    /// Of the open ticks on which all have voted, up to the last vote's arrival.
+    paths: BTreeMap<Time, CriticalPath>,
     broadcasts: Vec<BroadcastCommand>,
     /// For each member, the number of its next order.
     broadcasts_taken: Vec<u64>,
@@ -74,6 +77,7 @@ impl Run {
             committed_opened_at: None,
             latest_ticks: VecDeque::new(),
             proposing: false,
+            paths: BTreeMap::new(),
             broadcasts: Vec::new(),
             broadcasts_taken: vec![0; topology.members.len()],
             change: None,
@@ -139,8 +143,22 @@ impl Run {
     }
 
     pub fn hear(&mut self, now: Duration, up: Up) {
+        let from = up.from.0;
         self.children.hear(now, up);
         self.tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
+        let mut open = self.feed.ticks.iter().map(|tick| tick.open.time).zip(&self.opened_at);
+        if let Some((time, opened)) = open.find(|(time, _)| Some(*time) == self.tally.voted)
+            && !self.paths.contains_key(&time)
+        {
+            let mut path = self.tally.vote.path.clone();
+            path.shorten_to(now - *opened);
+            path.extend_to(now - *opened, Wait::link(Some(from), self.own_node()));
+            self.paths.insert(time, path);
+        }
+    }
+
+    fn own_node(&self) -> Option<u32> {
+        self.topology().node_at(&self.topology().coordinator).map(|node| node.0)
     }
 
     pub fn take_broadcasts(&mut self, from: NodeId, first: u64, broadcasts: Vec<Bytes>) {
@@ -210,6 +228,9 @@ impl Run {
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
         let checkpoints = ledger.checkpoints;
         let Vote { cost, last_reopened, .. } = self.tally.vote;
+        let mut path = self.paths.remove(&time).unwrap_or_default();
+        self.paths.retain(|voted, _| *voted > time);
+        path.extend_to(now - *opened.last()?, Wait { cause: Cause::Commit, node: self.own_node(), peer: None });
         self.feed.commit = Some(Commit {
             time,
             since,
@@ -218,6 +239,7 @@ impl Run {
             pressure,
             demand,
             cost,
+            path,
             last_reopened,
             catalog_version: ledger.catalog.version,
             catalog: None,

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/console/page.js", SCRIPT, include_str!("console/page.js")),
     ("/console/overview.js", SCRIPT, include_str!("console/overview.js")),
     ("/console/chart.js", SCRIPT, include_str!("console/chart.js")),
+    ("/console/waits.js", SCRIPT, include_str!("console/waits.js")),
     ("/console/workers.js", SCRIPT, include_str!("console/workers.js")),
     ("/console/dataflow.js", SCRIPT, include_str!("console/dataflow.js")),
     ("/console/sql.js", SCRIPT, include_str!("console/sql.js")),

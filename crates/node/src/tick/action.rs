@@ -118,6 +118,7 @@ pub enum Action {
         time: Time,
         demand: Demand,
         timing: Timing,
+        path: exchange::CriticalPath,
         writes_stand_still: bool,
     },
     /// Ask the coordinator for a tick.

@@ -65,7 +65,7 @@ enum Suspended {
     Prepare,
     Enter(Arc<Topology>),
     Open { previous: Time, time: Time, has_attachment: bool },
-    Commit(Commit),
+    Commit(Box<Commit>),
 }
 
 pub struct Driver {
@@ -312,7 +312,7 @@ impl Driver {
         let Some(edit) = &commit.catalog else { return self.show(now, &commit) };
         let mut saved = self.saved_catalog.clone();
         saved.apply(edit, time);
-        self.ask_for_plan(saved, Suspended::Commit(commit));
+        self.ask_for_plan(saved, Suspended::Commit(commit.into()));
     }
 
     /// Ends the oldest open tick, of whose commit the workers have been told.
@@ -333,7 +333,7 @@ impl Driver {
         self.progress.upcoming = self.upcoming(now);
         self.publish_commit(time, checkpoints);
         let timing = Timing { committed: now - tick.opened, ..tick.timing };
-        self.actions.push(Action::Acknowledge { time, demand, timing, writes_stand_still });
+        self.actions.push(Action::Acknowledge { time, demand, timing, path: commit.path.clone(), writes_stand_still });
         if (had_no_room && !writes_stand_still) || (awaited_checkpoint && !awaits_checkpoint) {
             self.actions.push(Action::Wake);
         }

@@ -75,6 +75,8 @@ pub fn begin(
     let members = Vec::from_iter(topology.members.iter().map(member));
     let (mesh, exchanges) = Mesh::start(&parts.network, generation, &members, parts.workers.waker());
 
+    parts.workers.tracer.enter(local_topology);
+    let me = local_topology.me.0;
     let must_clear = parts.workers.spill.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
     for (worker, exchange) in exchanges.into_iter().enumerate() {
         let (routes, plan, start) = (routes.clone(), plan.clone(), topology.start);
@@ -84,13 +86,8 @@ pub fn begin(
                 worker_state.worker.clear();
             }
             worker_state.worker.recall_ticks(&ends);
-            worker_state.worker.enter(
-                routes,
-                WorkerId(first_worker + worker as u32),
-                Box::new(exchange),
-                start,
-                plan.clone(),
-            );
+            let exchange = worker_state.trail.enter(me, exchange);
+            worker_state.worker.enter(routes, WorkerId(first_worker + worker as u32), exchange, start, plan.clone());
             (worker_state.generation, worker_state.loaded, worker_state.committed, worker_state.plan) =
                 (generation, false, start, plan);
         });

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use control::Trouble;
 use dataflow::SpineId;
-use exchange::Channel;
+use exchange::{Cause, Channel, CriticalPath, Wait};
 use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 use store::{Part, TickRecord};
@@ -21,6 +22,8 @@ use trace::Batch;
 use super::{Report, Reports};
 use crate::core::{LocalTopology, blocking};
 use crate::replicas::{Replication, pages};
+use crate::start::Parts;
+use crate::tracer::Tracer;
 
 /// A link carries only messages of bounded size, so a longer channel message goes in several.
 const PACKET_BYTES: usize = 64 << 20;
@@ -36,17 +39,24 @@ pub struct Saver {
 
 impl Saver {
     pub fn start(
-        replication: &Arc<Replication>,
+        parts: &Parts,
         local_topology: &LocalTopology,
         channel: Channel,
         reports: &Reports,
         tasks: &mut JoinSet<()>,
     ) -> Self {
         let ((to_send, unsent), (to_log, unlogged)) = (unbounded_channel(), unbounded_channel());
-        tasks.spawn(send_channel_messages(local_topology.clone(), channel.clone(), unsent));
-        let (replication, local_topology, reports) = (replication.clone(), local_topology.clone(), reports.clone());
+        tasks.spawn(send_channel_messages(
+            local_topology.clone(),
+            channel.clone(),
+            parts.workers.tracer.clone(),
+            unsent,
+        ));
+        let (replication, local_topology, reports) =
+            (parts.replication.clone(), local_topology.clone(), reports.clone());
+        let tracer = parts.workers.tracer.clone();
         tasks.spawn(async move {
-            if let Err(reason) = log_ticks(&replication, &local_topology, &channel, unlogged, &reports).await {
+            if let Err(reason) = log_ticks(&replication, &local_topology, &channel, &tracer, unlogged, &reports).await {
                 _ = reports.send((local_topology.topology.generation, Report::Trouble(Trouble::Unfit { reason })));
             }
         });
@@ -63,6 +73,7 @@ impl Saver {
 async fn send_channel_messages(
     local_topology: LocalTopology,
     channel: Channel,
+    tracer: Arc<Tracer>,
     mut ticks: UnboundedReceiver<(Time, Vec<(SpineId, Batch)>)>,
 ) {
     let owned = local_topology.topology.shards.iter().filter(|shard| shard.owner.node == local_topology.me);
@@ -75,8 +86,10 @@ async fn send_channel_messages(
             let owned = owned.clone();
             blocking(move || address(&owned, &tables)).await
         };
+        let mut path = tracer.tables(time);
+        tracer.extend(time, &mut path, Instant::now(), Wait::at(local_topology.me.0, Cause::Core));
         for (node, parts) in channel_messages {
-            for (packet, _) in pages(fold(time, parts), PACKET_BYTES) {
+            for (packet, _) in pages(fold(time, parts, path.clone()), PACKET_BYTES) {
                 channel.room(node).await;
                 channel.send(node, packet);
             }
@@ -100,6 +113,7 @@ async fn log_ticks(
     replication: &Arc<Replication>,
     local_topology: &LocalTopology,
     channel: &Channel,
+    tracer: &Tracer,
     mut ticks: UnboundedReceiver<(Time, Time)>,
     reports: &Reports,
 ) -> Result<(), String> {
@@ -109,20 +123,29 @@ async fn log_ticks(
     let owners = BTreeSet::from_iter(copied().map(|shard| shard.owner.node.index()));
     // An owner may be one tick ahead of another.
     let mut early = BTreeMap::<usize, VecDeque<Bytes>>::new();
+    let (me, mut last_synced) = (local_topology.me.0, Instant::now());
 
     while let Some((previous, time)) = ticks.recv().await {
-        let mut parts = Vec::new();
+        let (mut parts, mut paths, mut last_sender) = (Vec::new(), BTreeMap::new(), local_topology.me.index());
         for owner in &owners {
             parts.extend(loop {
-                if let Some(parts) = unfold(time, early.entry(*owner).or_default())? {
+                if let Some((parts, path)) = unfold(time, early.entry(*owner).or_default())? {
+                    paths.insert(*owner, path);
                     break parts;
                 }
                 let Some((sender, packet)) = channel.receive().await else { return Ok(()) };
                 early.entry(sender).or_default().extend(packet);
+                last_sender = sender;
             });
         }
+        let mut path = paths.remove(&last_sender).unwrap_or_else(|| tracer.tables(time));
+        tracer.extend(time, &mut path, last_synced, Wait::at(me, Cause::Disk));
+        tracer.extend(time, &mut path, Instant::now(), Wait::link(Some(last_sender as u32), Some(me)));
         let record = TickRecord { generation, previous, time, held: held.clone(), parts };
         replication.clone().append(record).await.map_err(|error| error.to_string())?;
+        last_synced = Instant::now();
+        tracer.extend(time, &mut path, last_synced, Wait::at(me, Cause::Disk));
+        tracer.end(time, &path);
         _ = reports.send((generation, Report::Synced(time)));
     }
     Ok(())
@@ -134,26 +157,27 @@ struct Contents {
     time: Time,
     /// Each part's range, spine and number of chunks.
     parts: Vec<(HashRange, u64, usize)>,
+    path: CriticalPath,
 }
 
-fn fold(time: Time, parts: Vec<Part>) -> Vec<Bytes> {
+fn fold(time: Time, parts: Vec<Part>, path: CriticalPath) -> Vec<Bytes> {
     let contents =
-        Contents { time, parts: parts.iter().map(|part| (part.range, part.spine, part.batch.len())).collect() };
+        Contents { time, parts: parts.iter().map(|part| (part.range, part.spine, part.batch.len())).collect(), path };
     let contents = postcard::to_stdvec(&contents).expect("contents are plain data");
     std::iter::once(contents.into()).chain(parts.into_iter().flat_map(|part| part.batch)).collect()
 }
 
 /// Takes the next channel message off the `pieces` that have come from one owner, once all of it is there.
-fn unfold(time: Time, pieces: &mut VecDeque<Bytes>) -> Result<Option<Vec<Part>>, String> {
+fn unfold(time: Time, pieces: &mut VecDeque<Bytes>) -> Result<Option<(Vec<Part>, CriticalPath)>, String> {
     let Some(first) = pieces.front() else { return Ok(None) };
     let contents = postcard::from_bytes::<Contents>(first).ok().filter(|contents| contents.time == time);
-    let Contents { parts, .. } = contents.ok_or_else(|| format!("a letter for tick {time} can't be read"))?;
+    let Contents { parts, path, .. } = contents.ok_or_else(|| format!("a letter for tick {time} can't be read"))?;
     if pieces.len() <= parts.iter().fold(0, |sum: usize, (.., chunks)| sum.saturating_add(*chunks)) {
         return Ok(None);
     }
     pieces.pop_front();
     let part = |(range, spine, chunks)| Part { range, spine, batch: pieces.drain(..chunks).collect() };
-    Ok(Some(parts.into_iter().map(part).collect()))
+    Ok(Some((parts.into_iter().map(part).collect(), path)))
 }
 
 #[cfg(test)]
@@ -165,14 +189,14 @@ mod tests {
         let chunk = Bytes::from(vec![0; PACKET_BYTES / 2]);
         let part = |chunks| Part { range: HashRange::ALL, spine: 7, batch: vec![chunk.clone(); chunks] };
         let mut pieces = VecDeque::new();
-        for (packet, _) in pages(fold(Time(1), vec![part(3), part(2)]), PACKET_BYTES) {
+        for (packet, _) in pages(fold(Time(1), vec![part(3), part(2)], CriticalPath::default()), PACKET_BYTES) {
             assert!(unfold(Time(1), &mut pieces).unwrap().is_none() && packet.len() <= 3);
             pieces.extend(packet);
         }
-        pieces.extend(fold(Time(2), Vec::new()));
-        let parts = unfold(Time(1), &mut pieces).unwrap().unwrap();
+        pieces.extend(fold(Time(2), Vec::new(), CriticalPath::default()));
+        let (parts, _) = unfold(Time(1), &mut pieces).unwrap().unwrap();
         assert_eq!(Vec::from_iter(parts.iter().map(|part| part.batch.len())), [3, 2]);
-        assert!(unfold(Time(2), &mut pieces).unwrap().unwrap().is_empty() && pieces.is_empty());
+        assert!(unfold(Time(2), &mut pieces).unwrap().unwrap().0.is_empty() && pieces.is_empty());
     }
 
     #[test]

@@ -119,6 +119,7 @@ impl Shell {
                 }
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
+                workers.tracer.open(tick.time);
                 let quota = Quota { retracting_bytes: replication.max_retracting_tick_bytes(quota.copies), ..quota };
                 let paced_tables = replication.paced_tables();
                 ingest.admission.lock().paced_tables = paced_tables;
@@ -133,6 +134,7 @@ impl Shell {
                     let editor = catalog.clone();
                     let published = std::mem::take(&mut published);
                     workers.tell(worker, move |worker_state| {
+                        worker_state.trail.open(time);
                         worker_state.worker.open_with(time, inputs, conditional, editor);
                         worker_state.worker.publish(published);
                     });
@@ -152,6 +154,7 @@ impl Shell {
                     backlog,
                     waited_ms: waited.as_millis() as u32,
                     cost,
+                    path: workers.tracer.vote(time),
                     last_reopened,
                 };
                 core.control.vote(generation, time, vote);
@@ -188,13 +191,13 @@ impl Shell {
                     }
                 });
             }
-            Action::Acknowledge { time, demand, timing, writes_stand_still } => {
+            Action::Acknowledge { time, demand, timing, path, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
                 if ingest.admission.lock().commit(time) {
                     core.control.wake();
                 }
                 let lag = ingest.admission.lock().backpressure.lag();
-                history.lock().count(demand, timing, lag);
+                history.lock().count(demand, timing, &path, lag);
                 meters.ticks.fetch_add(1, Relaxed);
                 meters.last_tick_micros.store(timing.committed.as_micros() as u64, Relaxed);
             }
@@ -249,7 +252,7 @@ impl Shell {
         self.parts.replication.enter(topology.generation, topology.checkpoints);
         let mut tasks = JoinSet::new();
         let channel = recover::begin(&self.parts, local_topology, plan, missed_ticks, &self.reports, &mut tasks)?;
-        let saver = Saver::start(&self.parts.replication, local_topology, channel, &self.reports, &mut tasks);
+        let saver = Saver::start(&self.parts, local_topology, channel, &self.reports, &mut tasks);
         self.running = Some(Running { generation: topology.generation, saver, tasks });
         Ok(())
     }

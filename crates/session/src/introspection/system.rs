@@ -8,6 +8,8 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::json::ReaderBuilder;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
+use node::{Sample, Wait};
+use serde::Serialize;
 use sql::Result;
 
 use crate::monitor::Facts;
@@ -17,7 +19,7 @@ pub const REJECTED_RECORDS: &str = "rejected_records";
 
 /// Each table's name, and its columns: a type, and the names of those that have it.
 #[rustfmt::skip]
-fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 12] {
+fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 13] {
     let connectors = vec![(Utf8, "name state position"), (Int64, "lag_ms"), (Utf8, "error system nodes"), (Int64, "records")];
     [
         ("cluster", vec![
@@ -31,6 +33,7 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 12] {
             (Int64, "time ticks full_ticks"),
             (Float64, "updates_per_s freshness_ms queued_ms computing_ms saving_ms committing_ms stalled_ms lagging_ms"),
         ]),
+        ("waits", vec![(Int64, "time"), (Utf8, "cause node peer"), (Float64, "ms")]),
         ("nodes", vec![
             (Utf8, "address machine"),
             (Boolean, "up draining shed"),
@@ -64,12 +67,23 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 12] {
     ]
 }
 
-pub static TABLES: LazyLock<[(&str, SchemaRef); 12]> = LazyLock::new(|| {
+pub static TABLES: LazyLock<[(&str, SchemaRef); 13]> = LazyLock::new(|| {
     let fields =
         |(of, names): (DataType, &'static str)| names.split(' ').map(move |name| Field::new(name, of.clone(), true));
     definitions()
         .map(|(name, columns)| (name, Arc::new(Schema::new(Vec::from_iter(columns.into_iter().flat_map(fields))))))
 });
+
+#[derive(Serialize)]
+struct WaitRow<'a> {
+    time: u64,
+    #[serde(flatten)]
+    wait: &'a Wait,
+}
+
+fn waits_of(sample: &Sample) -> impl Iterator<Item = WaitRow<'_>> {
+    sample.waits.iter().map(|wait| WaitRow { time: sample.time, wait })
+}
 
 pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
     let (Facts { cluster, survey, sources, sinks, samples, events, findings, rejected_records }, provider) =
@@ -81,6 +95,7 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             "findings" => rows.serialize(findings),
             "events" => rows.serialize(events),
             "history" => rows.serialize(samples),
+            "waits" => rows.serialize(&Vec::from_iter(samples.iter().flat_map(waits_of))),
             "nodes" => rows.serialize(&survey.nodes),
             "workers" => rows.serialize(&survey.workers),
             "arrangements" => rows.serialize(&survey.arrangements),

@@ -1,9 +1,11 @@
 //! Answers "why am I behind?": what is wrong with the cluster, where, and what to do about it.
 //!
 //! A tick is as slow as its slowest part, and every node waits for that part, so all nodes look equally late. The cause
-//! is found among the figures that waiting does not raise: a disk's own sync, and a worker's own work.
+//! is what the ticks' critical paths spent most time on.
 
-use node::{NodeStatus, Sample, Severity, Status};
+use std::collections::BTreeMap;
+
+use node::{Awaited, NodeStatus, Sample, Severity, Status, Wait};
 use serde::Serialize;
 
 use super::ConnectorRow;
@@ -15,10 +17,7 @@ const BEHIND_MS: f64 = 1000.0;
 const RECENT_SAMPLES: usize = 3;
 /// For this long after a pause, being behind is put down to the pause.
 const CATCH_UP_SAMPLES: usize = 10;
-const BUSY_SHARE: f64 = 0.6;
 const FULL_SHARE: f64 = 0.9;
-/// A disk is blamed when one sync takes this long, and either a quarter of its tick or no worker is busy.
-const SLOW_SYNC_MS: f64 = 100.0;
 const MEMORY_SHARE: f64 = 0.7;
 /// Below this, a worker's unmerged updates are not worth a word.
 const MIN_BACKLOG_BYTES: u64 = 64 << 20;
@@ -152,55 +151,63 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
         let advice = "Unless it catches up, writes to its tables are slowed. Add nodes, or make it cheaper.";
         return ("a view lags", format!("{}. {advice}", listed(&names)));
     }
-    let mut workers = Vec::from_iter(&survey.workers);
-    workers.sort_by(|one, other| one.busy_share.total_cmp(&other.busy_share));
-    let slowest_disk = survey.nodes.iter().max_by(|one, other| one.last_sync_ms.total_cmp(&other.last_sync_ms));
     let recent = last(samples, CATCH_UP_SAMPLES);
     let has_paused = recent.iter().any(|sample| sample.ticks == 0 && sample.stalled_ms > 2.0 * longest_tick_ms(recent));
-
-    let are_workers_idle = workers.iter().all(|worker| worker.busy_share <= BUSY_SHARE);
-    let is_to_blame = |node: &&NodeStatus| {
-        node.last_sync_ms > SLOW_SYNC_MS && (are_workers_idle || node.last_sync_ms > node.last_tick_ms / 4.0)
-    };
-    if let Some(node) = slowest_disk.filter(is_to_blame) {
-        let NodeStatus { address, last_sync_ms, .. } = node;
-        let detail = format!("{address} took {last_sync_ms:.0} ms to save a tick. Give it a faster disk, or drain it.");
-        return ("a disk is slow", detail);
+    let (cause, node, share) = longest_wait(samples).unwrap_or((Awaited::Generation, "", 1.0));
+    let detail = |advice| format!("{node} took {} of the slowest ticks' time. {advice}", percent(share));
+    match cause {
+        Awaited::Disk => ("a disk is slow", detail("Give it a faster disk, or drain it.")),
+        _ if has_paused || cause == Awaited::Generation => {
+            ("catching up after a pause", "Input piled up while ticks had stopped.".into())
+        }
+        Awaited::ColdRows => (
+            "workers are waiting for rows on disk",
+            detail("Give the nodes more --memory or faster disks, or add nodes."),
+        ),
+        Awaited::Core => {
+            ("workers are waiting for cores", detail("Stop what else runs on its machine, or run fewer workers there."))
+        }
+        Awaited::Link => ("ticks are waiting for the network", detail("Check its links.")),
+        Awaited::Commit => ("ticks are waiting for the commit", detail("Check the voters' disks and links.")),
+        _ => busy_workers(survey),
     }
-    let median = workers.get(workers.len().saturating_sub(1) / 2);
-    match workers.last().filter(|busiest| busiest.busy_share > BUSY_SHARE).zip(median) {
-        _ if has_paused => ("catching up after a pause", "Input piled up while ticks had stopped.".into()),
-        Some((busiest, _)) if busiest.disk_wait_share > busiest.busy_share / 3.0 => {
-            let advice = "Give the nodes more --memory or faster disks, or add nodes.";
-            let detail = format!("{} waits {} of the time. {advice}", name(busiest), percent(busiest.disk_wait_share));
-            ("workers are waiting for rows on disk", detail)
+}
+
+/// What the latest seconds' slowest ticks waited for most, the node that had most of that, and its share of all their time.
+/// A link counts for both its ends. Waits for an opening or an earlier tick only follow from the others.
+fn longest_wait(samples: &[Sample]) -> Option<(Awaited, &str, f64)> {
+    let latest = samples.iter().rev().filter(|sample| sample.ticks > 0).take(RECENT_SAMPLES);
+    let is_cause = |wait: &&Wait| !matches!(wait.cause, Awaited::Queue | Awaited::EarlierTick | Awaited::View);
+    let (mut by_cause, mut by_node) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+    for wait in latest.flat_map(|sample| &*sample.waits).filter(is_cause) {
+        *by_cause.entry(wait.cause).or_default() += wait.ms;
+        for node in wait.node.iter().chain(&wait.peer) {
+            *by_node.entry((wait.cause, node.as_str())).or_default() += wait.ms;
         }
-        Some((busiest, _)) if busiest.cpu_share < BUSY_SHARE * busiest.busy_share => {
-            let (busy, cpu) = (percent(busiest.busy_share), percent(busiest.cpu_share));
-            let advice = "Stop what else runs on its machine, or run fewer workers there.";
-            (
-                "workers are waiting for cores",
-                format!("{} has work {busy} of the time, but runs {cpu}. {advice}", name(busiest)),
-            )
-        }
-        Some((busiest, median)) if busiest.busy_share > 2.0 * median.busy_share => {
-            let (most, usual) = (percent(busiest.busy_share), percent(median.busy_share));
+    }
+    let (&cause, &cause_ms) = by_cause.iter().max_by(|one, other| one.1.total_cmp(other.1))?;
+    let nodes = by_node.into_iter().filter(|((of, _), _)| *of == cause).map(|((_, node), ms)| (node, ms));
+    let (node, ms) = nodes.max_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or(("The cluster", cause_ms));
+    Some((cause, node, ms / by_cause.values().sum::<f64>()))
+}
+
+fn busy_workers(survey: &Survey) -> (&'static str, String) {
+    let mut workers = Vec::from_iter(&survey.workers);
+    workers.sort_by(|one, other| one.busy_share.total_cmp(&other.busy_share));
+    let usual = workers.get(workers.len().saturating_sub(1) / 2).map_or(0.0, |median| median.busy_share);
+    match workers.last().filter(|busiest| busiest.busy_share > 2.0 * usual) {
+        Some(busiest) => {
+            let (most, usual) = (percent(busiest.busy_share), percent(usual));
             let advice = "Look for a hot key, and spread producers over all nodes.";
             (
                 "one worker has most of the work",
                 format!("{} is {most} busy, and the median {usual}. {advice}", name(busiest)),
             )
         }
-        Some((_, median)) => {
-            let detail =
-                format!("The median worker is {} busy. Add nodes, or drop a view.", percent(median.busy_share));
-            ("all workers are busy", detail)
-        }
-        None => {
-            let detail =
-                "Workers and disks have time to spare. Check the links between nodes, and the coordinator's disk.";
-            ("ticks are waiting for the network or the commit", detail.into())
-        }
+        None => (
+            "all workers are busy",
+            format!("The median worker is {} busy. Add nodes, or drop a view.", percent(usual)),
+        ),
     }
 }
 
@@ -310,21 +317,24 @@ fn listed(names: &[&str]) -> String {
 mod tests {
     use super::*;
 
-    /// Four nodes of one worker, each given as its share of time with work, its share of a core, and its last sync.
-    fn verdict(freshness_ms: f64, nodes: [(f64, f64, f64); 4]) -> String {
+    /// Four nodes of one worker, each given as its share of time with work. Ticks wait most for `cause` at the third.
+    fn verdict(freshness_ms: f64, busy_shares: [f64; 4], cause: Awaited) -> String {
         let mut survey = Survey::default();
-        for (index, (busy_share, cpu_share, last_sync_ms)) in nodes.into_iter().enumerate() {
+        for (index, busy_share) in busy_shares.into_iter().enumerate() {
             let address = format!("host:{index}");
-            survey.workers.push(Worker { node: address.clone(), busy_share, cpu_share, ..Worker::default() });
-            survey.nodes.push(NodeStatus {
-                address,
-                up: true,
-                last_tick_ms: 900.0,
-                last_sync_ms,
-                ..NodeStatus::default()
-            });
+            survey.workers.push(Worker { node: address.clone(), busy_share, ..Worker::default() });
+            survey.nodes.push(NodeStatus { address, up: true, ..NodeStatus::default() });
         }
-        let samples = [Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, ..Sample::default() }; 20];
+        let host = |index: u32| Some(format!("host:{index}"));
+        let wait = |cause, node, peer, ms| Wait { cause, node, peer, ms };
+        let [one_way, back] = match cause {
+            Awaited::Link => [wait(cause, host(2), host(0), 30.0), wait(cause, host(1), host(2), 30.0)],
+            _ => [wait(cause, host(2), None, 50.0), wait(cause, host(1), None, 10.0)],
+        };
+        let waits =
+            [wait(Awaited::Queue, None, None, 900.0), one_way, back, wait(Awaited::Commit, host(0), None, 40.0)];
+        let sample = Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, waits: waits.into(), ..Sample::default() };
+        let samples = vec![sample; 20];
         let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples, [&[], &[]]).remove(0);
         format!("{}. {}", first.what, first.detail)
     }
@@ -340,17 +350,23 @@ mod tests {
 
     #[test]
     fn lateness_is_put_down_to_its_cause_and_its_place() {
-        let (idle, busy, starved, slow_disk) = ((0.1, 0.1, 2.0), (0.95, 0.9, 2.0), (0.95, 0.3, 2.0), (0.1, 0.1, 200.0));
-        for (freshness_ms, nodes, beginning) in [
-            (200.0, [idle; 4], "Keeping up"),
-            (200.0, [busy; 4], "At its limit: all workers are busy"),
-            (2000.0, [busy; 4], "Behind: all workers are busy"),
-            (2000.0, [idle, busy, idle, idle], "Behind: one worker has most of the work. Worker 0 of host:1"),
-            (2000.0, [idle, idle, starved, idle], "Behind: workers are waiting for cores. Worker 0 of host:2"),
-            (2000.0, [idle, idle, idle, slow_disk], "Behind: a disk is slow. host:3"),
-            (2000.0, [idle; 4], "Behind: ticks are waiting for the network"),
+        use Awaited::{Computing, Core, Disk, Link};
+        let (idle, busy) = (0.1, 0.95);
+        for (freshness_ms, busy_shares, cause, beginning) in [
+            (200.0, [idle; 4], Disk, "Keeping up"),
+            (200.0, [busy; 4], Computing, "At its limit: all workers are busy"),
+            (2000.0, [busy; 4], Computing, "Behind: all workers are busy"),
+            (
+                2000.0,
+                [idle, idle, busy, idle],
+                Computing,
+                "Behind: one worker has most of the work. Worker 0 of host:2",
+            ),
+            (2000.0, [busy; 4], Core, "Behind: workers are waiting for cores. host:2 took 50%"),
+            (2000.0, [idle; 4], Disk, "Behind: a disk is slow. host:2 took 50%"),
+            (2000.0, [idle; 4], Link, "Behind: ticks are waiting for the network. host:2 took 60%"),
         ] {
-            let verdict = verdict(freshness_ms, nodes);
+            let verdict = verdict(freshness_ms, busy_shares, cause);
             assert!(verdict.starts_with(beginning), "{verdict}");
         }
     }

@@ -11,7 +11,7 @@ function roundAbove(value) {
 }
 
 /**
- * Each of `series` has a `field` of the samples, a `name` and a `colour` class. The scale reaches at least `least`.
+ * Each of `series` has a function for its `value` in a sample, a `name` and a `colour` class. The scale reaches at least `least`.
  * With `isRoot` it is a square root, so that one spike does not flatten all the rest.
  */
 export function drawChart(card, { samples, events, spanSeconds, series, format, least, isRoot }) {
@@ -20,7 +20,7 @@ export function drawChart(card, { samples, events, spanSeconds, series, format, 
   const end = samples.at(-1)?.time ?? Date.now();
   const start = end - 1000 * spanSeconds;
   const shown = samples.filter((sample) => sample.time >= start);
-  const stacked = (sample, layers) => sum(series.slice(0, layers), ({ field }) => sample[field]);
+  const stacked = (sample, layers) => sum(series.slice(0, layers), ({ value }) => value(sample));
   const top = roundAbove(Math.max(least, 1.05 * most(shown, (sample) => stacked(sample, series.length))));
   const x = (time) => MARGIN.left + ((time - start) / (end - start)) * (width - MARGIN.left - MARGIN.right);
   const y = (value) =>
@@ -66,7 +66,7 @@ export function drawChart(card, { samples, events, spanSeconds, series, format, 
     const distance = (sample) => Math.abs(x(sample.time) - (event.clientX - plot.getBoundingClientRect().left));
     const near = shown.filter((sample) => distance(sample) < 8).sort((a, b) => distance(a) - distance(b))[0];
     return (
-      near && [clock(near.time), ...series.map(({ name, field }) => [name, format(near[field])]), ["Ticks", near.ticks]]
+      near && [clock(near.time), ...series.map(({ name, value }) => [name, format(value(near))]), ["Ticks", near.ticks]]
     );
   });
 }

@@ -16,21 +16,28 @@ import {
   sum,
   table,
 } from "./page.js";
+import { drawWaits } from "./waits.js";
 import { drawWorkers } from "./workers.js";
 
 const MOST_NODES = 8;
 const MOST_VIEWS = 8;
 const MOST_HOT_KEYS = 6;
 const RECENT_SAMPLES = 3;
+const waited =
+  (...causes) =>
+  (sample) =>
+    sum(sample.waits, ({ cause, ms }) => (causes.includes(cause) ? ms : 0));
 const FRESHNESS = [
-  { field: "queued_ms", name: "Queued", colour: "queued" },
-  { field: "computing_ms", name: "Computing", colour: "computing" },
-  { field: "saving_ms", name: "Saving", colour: "saving" },
-  { field: "committing_ms", name: "Committing", colour: "committing" },
-  { field: "lagging_ms", name: "A view lags", colour: "lagging" },
-  { field: "stalled_ms", name: "No commit", colour: "stalled" },
+  { value: waited("queue", "generation", "earlier_tick"), name: "Queued", colour: "queued" },
+  { value: waited("computing"), name: "Computing", colour: "computing" },
+  { value: waited("core"), name: "Cores", colour: "starved" },
+  { value: waited("disk", "cold_rows"), name: "Disks", colour: "saving" },
+  { value: waited("link"), name: "Links", colour: "sending" },
+  { value: waited("commit"), name: "Committing", colour: "committing" },
+  { value: waited("view"), name: "A view lags", colour: "lagging" },
+  { value: (sample) => sample.stalled_ms, name: "No commit", colour: "stalled" },
 ];
-const RATE = [{ field: "updates_per_s", name: "Whole cluster", colour: "rate" }];
+const RATE = [{ value: (sample) => sample.updates_per_s, name: "Whole cluster", colour: "rate" }];
 
 let spanSeconds = 60;
 let drawn = {};
@@ -55,6 +62,7 @@ export function draw(facts) {
     isRoot: true,
   });
   drawChart(find("#rate"), { samples, events, spanSeconds, series: RATE, format: count, least: 100 });
+  drawWaits(samples.slice(-spanSeconds));
   drawEvents(events);
   drawConnectors(facts);
   if (drawn.survey !== survey || drawn.width !== innerWidth) {
