@@ -242,10 +242,10 @@ class Cluster:
     def _port(self, index):
         return self.ports.first + PORTS_PER_NODE * index
 
-    def add_node(self, machine=None):
+    def add_node(self, machine=None, prefix=()):
         index = len(self.nodes)
         flags = [*self.flags, "--machine", machine or f"m{index}"]
-        prefix = self.network.plug_in(index) if self.network else ()
+        prefix = self.network.plug_in(index) if self.network else prefix
         node = Node(self._port(index), self.dir / f"node-{index}", flags, self.credentials, self._host(index), prefix)
         node.expect = self.expect
         self.nodes.append(node)
