@@ -138,16 +138,62 @@ def test_a_program_that_ends_without_flush_saves_its_batches_or_says_why_not(clu
     assert cluster[0].sql("SELECT * FROM t ORDER BY id") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("way", ["write()", "write(); exit(0)", "in_thread(write)", "exit(in_child(write))"])
+def test_a_batch_that_is_refused_at_the_programs_end_fails_the_program(cluster, tmp_path, way):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import atexit, multiprocessing, threading, pandas
+def write():
+    deltrie.connect('{cluster[0].address}').producer('t', name='refused at the end').send([dict(id='four')])
+def in_thread(work):
+    threading.Thread(target=work).start()
+def in_child(work):
+    child = multiprocessing.get_context('fork').Process(target=work)
+    child.start()
+    child.join()
+    return child.exitcode
+log = open('{tmp_path}/log', 'w')
+log.write('unflushed')
+atexit.register(print, 'cleaned up')
+{way}""")
+    assert done.returncode > 0 and "INVALID_ARGUMENT" in done.stderr
+    assert "cleaned up" in done.stdout and (tmp_path / "log").read_text() == "unflushed"
+
+
+def test_an_error_that_a_later_thread_handles_does_not_fail_the_program(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import contextlib, threading, time
+producer = deltrie.connect('{cluster[0].address}').producer('t', name='handled')
+producer.send([dict(id='four')])
+def handle():
+    time.sleep(1)
+    with contextlib.suppress(deltrie.Error):
+        producer.flush()
+threading.Thread(target=handle).start()""")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
 def test_a_user_without_a_password_does_not_become_the_administrator(cluster):
     with pytest.raises(deltrie.Error, match="^UNAUTHENTICATED"):
         connect(cluster, user="depot")
+
+
+def test_a_subscriber_that_restarts_goes_on_by_its_token_and_not_by_a_bare_time(cluster):
+    cluster[0].sql("CREATE TABLE t (id INT) WITH (retain = '1 hour')")
+    last = next(connect(cluster).subscribe("TABLE t"))
+    cluster[0].sql("INSERT INTO t VALUES (1)")
+    for how in {"after": last.token}, {"after": last.token, "merge": True}, {"after": last.time, "trust_time": True}:
+        assert next(connect(cluster).subscribe("TABLE t", **how)).rows.to_pylist() == [{"id": 1, "_diff": 1}]
+    with pytest.raises(deltrie.Error, match="trust_time"):
+        next(connect(cluster).subscribe("TABLE t", after=last.time))
 
 
 def test_a_subscriber_whose_time_is_gone_gets_expired(cluster):
     cluster[0].sql("CREATE TABLE t (id INT)")
     for merge in False, True:
         with pytest.raises(deltrie.Expired):
-            next(connect(cluster).subscribe("SELECT id FROM t", after=1, merge=merge))
+            next(connect(cluster).subscribe("SELECT id FROM t", after=1, trust_time=True, merge=merge))
 
 
 def test_a_subscriber_that_merges_gets_the_net_changes_of_all_that_has_arrived(cluster, db):

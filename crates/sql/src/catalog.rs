@@ -29,9 +29,11 @@ mod print;
 mod proof;
 mod relation;
 mod salvage;
+mod sealing;
 mod sequence;
 mod set_aside;
 mod staged_writes;
+mod standstill;
 mod succession;
 mod table;
 mod temporary;
@@ -52,6 +54,7 @@ pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensit
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
+pub use entries::ERASE_ENTRY;
 pub use foreign_key::Reference;
 pub use former_names::{ColumnNames, Naming, other_names_at};
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
@@ -62,6 +65,7 @@ pub(crate) use options::{invalid_option, is_storage_parameter};
 pub use print::{Listed, Spelling};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
+pub use sealing::{SealingKey, SealingKeys};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::{Retirement, StagedPart};
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
@@ -106,7 +110,8 @@ pub struct Catalog {
     has_dropped_a_user: bool,
     parity: Option<repr::Parity>,
     connectors: BTreeMap<u64, Arc<Connector>>,
-    secrets: BTreeMap<Arc<str>, Arc<connectors::Secret>>,
+    secrets: BTreeMap<Arc<str>, Arc<sealing::Secret>>,
+    keys: Arc<SealingKeys>,
     staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
     name_logs: former_names::NameLogs,
     /// In a catalog with [the names of another time](Self::named_as): the columns that queries see.
@@ -148,6 +153,7 @@ impl Catalog {
             parity: None,
             connectors: BTreeMap::new(),
             secrets: BTreeMap::new(),
+            keys: Arc::default(),
             staged_writes: BTreeMap::new(),
             name_logs: BTreeMap::new(),
             former_columns: BTreeMap::new(),
@@ -321,6 +327,8 @@ impl Catalog {
             .filter(|_| !statement.is_restored)
             .try_for_each(|after| after.check_room_for_labels(self))?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
+        let created = altered.catalog.as_ref().zip(altered.created).and_then(|(after, id)| after.by_id(id));
+        created.filter(|_| !statement.is_restored).and_then(|view| view.objection.clone()).map_or(Ok(()), Err)?;
         Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }
 

@@ -3,44 +3,38 @@
 //! It starts a generation of its own before it opens any tick, and tells members only what the log has confirmed. So
 //! a deposed coordinator can neither commit nor answer a read, and all that it knew and did not log can be lost.
 
+mod calm;
 mod capacity;
 mod clocks;
-mod connected;
 mod draft;
-mod handover;
-mod links;
+mod health;
 mod pace;
 mod prepare;
 mod review;
-mod roster;
 mod run;
 mod stall;
-mod stragglers;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Node, Standing};
 use exchange::Address;
 use repr::Generation;
 
-use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE};
 use crate::ledger::{Command, Ledger};
+use crate::membership::MAX_FULL_SURVEY;
 use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
-use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
+use crate::{Member, NodeId, Remedy, Shed, Topology, Trouble, tree};
+use calm::Calm;
 use clocks::Clocks;
 use draft::Moves;
+pub(crate) use health::Turns;
+use health::{Offence, Roster};
 pub use pace::STREAMING_TICK;
 use review::Concerns;
-use roster::{Offence, Roster};
 use run::Run;
-use stragglers::{Progress, Stragglers};
-pub(crate) use turns::Turns;
 
-/// How often the voters' clocks are read.
-const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
 const BURST: Duration = Duration::from_millis(10);
 
@@ -83,10 +77,8 @@ pub(crate) enum Action {
     Timer(Duration),
     /// The nodes that may hold a seat in the log.
     Seat(Vec<(Node, Standing)>),
-    /// Hand the lead to another voter.
-    Resign,
-    /// Hand it to this one, if there is one and it keeps up with the log. Keep these turns for this node's next term.
-    ResignTo(Option<Address>, Turns),
+    /// Hand the lead to another voter: to this one, if it keeps up with the log.
+    Resign(Option<Address>),
 }
 
 pub(crate) struct Coordinator {
@@ -98,19 +90,20 @@ pub(crate) struct Coordinator {
     clocks: Clocks,
     phase: Phase,
     concerns: Concerns,
-    stragglers: Stragglers,
+    to_shed: Vec<Shed>,
+    calm: Calm,
     moves: Moves,
     /// Nodes that have been asked to leave, since the last generation was drafted.
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
-    survey: Every,
-    ask_laggards: Every,
+    /// Whether the log was last told only of the nodes that have seats already.
+    are_seats_held: bool,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
-    /// When some voter first and last reached one of [`Self::sought`]. Generations that commit nothing leave short gaps.
-    cut_off: Option<(Duration, Duration)>,
+    /// When a tick last committed in this term, or else that began.
+    committed_at: Duration,
     /// As they were when this term began.
     turns: Turns,
 }
@@ -126,9 +119,6 @@ enum Phase {
 impl Coordinator {
     /// `ledger` must hold everything that earlier leaders logged. The last was silent for `predecessor_silence`.
     pub fn new(settings: Settings, ledger: Ledger, turns: Turns, predecessor_silence: Duration) -> Self {
-        let mut concerns = Concerns::default();
-        concerns.links.are_unknown =
-            ledger.topology.as_ref().is_some_and(|topology| topology.start == ledger.committed);
         Self {
             settings,
             roster: Roster::new(ledger.topology.as_deref(), predecessor_silence),
@@ -137,36 +127,32 @@ impl Coordinator {
             awake: Awake::default(),
             clocks: Clocks::default(),
             phase: Phase::Gathering,
-            concerns,
-            stragglers: Stragglers::default(),
+            concerns: Concerns::default(),
+            to_shed: Vec::new(),
+            calm: Calm::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
-            survey: Every::default(),
-            ask_laggards: Every::default(),
+            are_seats_held: false,
             review_is_timed: false,
             last_beat: None,
-            cut_off: None,
+            committed_at: Duration::ZERO,
         }
-    }
-
-    /// For a node whose own disk was last failing at that `uptime`.
-    pub fn after_failing_disk(mut self, uptime: Option<Duration>) -> Self {
-        self.stragglers.own_disk_failed_at = uptime;
-        self
     }
 
     pub fn on(&mut self, now: Now, event: Event) -> Vec<Action> {
         let awake = self.awake.advance(now);
         let mut out = Vec::new();
         let mut heartbeat = false;
+        if let Phase::Running(run) = &mut self.phase {
+            run.note_lateness(awake, now.uptime);
+        }
         match event {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 let last_beat = self.last_beat.replace(now.uptime).unwrap_or(now.uptime);
                 self.roster.ran_late(awake, now.uptime.saturating_sub(last_beat + BEAT));
-                self.watch_stragglers(now, awake);
                 self.review(awake, &mut out);
                 self.watch(awake, &mut out);
             }
@@ -178,7 +164,7 @@ impl Coordinator {
                 self.review_soon(&mut out);
             }
             Event::Voters(voters) => self.clocks.set_voters(now, voters),
-            Event::Decided(ledger) => self.decided(now, awake, ledger, &mut out),
+            Event::Decided(ledger) => self.decided(awake, ledger, &mut out),
             Event::Confirmed(generation) => {
                 if let Some(run) = self.run_in(generation) {
                     run.confirmed(now.uptime);
@@ -188,7 +174,6 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             if let Some(took) = run.became_ready(awake) {
                 self.moves.recovered(awake, took);
-                self.stragglers.committed(now.uptime, Duration::ZERO, run.leeway());
             }
             run.advance(awake, now.uptime, &self.ledger, || self.clocks.median(now), &mut out);
             run.send(awake, heartbeat, &mut out);
@@ -217,56 +202,33 @@ impl Coordinator {
         }
     }
 
-    fn watch_stragglers(&mut self, now: Now, awake: Duration) {
-        let Some(topology) = &self.ledger.topology else { return };
-        let progress = match &self.phase {
-            Phase::Running(_) if self.concerns.stall.lacks_data() => Progress::Blocked,
-            Phase::Running(run) if run.is_ready() => Progress::Ticking,
-            Phase::Running(_) => Progress::Recovering,
-            Phase::Gathering | Phase::Beginning => Progress::Blocked,
-        };
-        self.stragglers.watch(awake, now.uptime, topology, progress);
-        if let Phase::Running(run) = &mut self.phase {
-            run.report_stragglers(self.stragglers.reported());
-            run.set_slow_disk(self.stragglers.is_any_disk_failing);
-        }
-    }
-
     fn watch(&mut self, awake: Duration, out: &mut Vec<Action>) {
-        if self.read_clocks.due(awake, CLOCK_PERIOD) {
+        if self.read_clocks.due(awake, PERIOD) {
             self.clocks.voters().iter().for_each(|voter| self.roster.probe(awake, voter, out));
         }
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
-            run.wants_checkpoint =
-                !self.stragglers.defers_plans(awake) && self.moves.wants_checkpoint(awake, &topology);
+            let is_calm = self.calm.objection(awake, run, Default::default()).is_none();
+            run.wants_checkpoint = is_calm && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
             self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
-            let laggards =
-                Vec::from_iter(topology.members.iter().filter(|it| self.concerns.stall.must_ping(&it.address)));
-            if !laggards.is_empty() && self.ask_laggards.due(awake, self.roster.time_limit() / 3) {
-                out.extend(laggards.into_iter().map(|laggard| self.notice_for(awake, laggard)));
-            }
         }
-        if let Some(topology) = self.topology_to_survey().cloned() {
-            self.concerns.links.survey(awake, &topology, &self.roster);
-            if self.survey.due(awake, self.roster.time_limit() / 3) {
-                for member in self.concerns.links.surveyed(&topology).into_iter().map(|node| topology.member(node)) {
-                    out.push(self.notice_for(awake, member));
-                    self.roster.probe(awake, &member.address, out);
-                }
-            }
+        if let Some(topology) =
+            self.ledger.topology.clone().filter(|_| self.are_seats_held && !self.roster.are_disks_failing())
+        {
+            self.seat(&topology, None, out);
         }
         self.roster.beat(awake, out);
-        self.consider_handover(awake, out);
     }
 
-    /// The current topology, while its members should ping each other.
-    fn topology_to_survey(&self) -> Option<&Arc<Topology>> {
-        let Phase::Running(run) = &self.phase else { return None };
-        (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.topology())
+    /// Has the voters show whether they reach each other, though ticks may be committing.
+    fn ask_voters(&mut self, awake: Duration, out: &mut Vec<Action>) {
+        for voter in self.clocks.voters().to_vec() {
+            out.extend(self.roster.answer(&voter).map(|status| self.notice_for(awake, &status.member)));
+            self.roster.probe(awake, &voter, out);
+        }
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
@@ -279,22 +241,22 @@ impl Coordinator {
                 for (node, measurements) in
                     measured.into_iter().filter(|(node, _)| node.index() < topology.members.len())
                 {
-                    self.stragglers.hear(awake, topology.member(node), measurements);
+                    self.roster.hear(awake, &topology.member(node).address, measurements);
                 }
             }
             ToCoordinator::Hello(member) => {
                 out.push(self.notice_for(awake, &member));
-                self.roster.hello(awake, &member, out);
+                // A greeting shows only that the node can send, and the answer also has what it has found of its links. The
+                // members of a large cluster are left to the roll call, or some probe would always be unanswered.
+                let is_small = self.ledger.topology.as_ref().is_none_or(|it| it.members.len() <= MAX_FULL_SURVEY);
+                let is_known = self.roster.is_member(&member) && self.roster.has_answered(&member);
+                if is_small || !is_known {
+                    self.roster.probe(awake, &member.address, out);
+                }
             }
             ToCoordinator::Answer { asked, status } => {
                 self.clocks.sample(now, &status.member.address, status.wall);
                 let address = status.member.address.clone();
-                if self.ledger.topology.as_ref().is_some_and(|topology| topology.shed_at(&address).is_some()) {
-                    self.stragglers.hear(awake, &status.member, status.measurements);
-                }
-                if matches!(self.phase, Phase::Gathering) {
-                    self.concerns.links.inherit(awake, &status.cuts);
-                }
                 self.roster.answered(awake, asked, status);
                 out.extend(self.roster.answer(&address).and_then(|status| self.preparation_for(status)));
                 if matches!(self.phase, Phase::Gathering) || self.concerns.awaits_verdicts() {
@@ -339,7 +301,7 @@ impl Coordinator {
             }
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = topology.node_at(&peer) else { return };
-                if self.concerns.links.broken.insert((from, peer)) {
+                if self.concerns.broken.insert((from, peer)) {
                     suspects(&topology, peer).for_each(|address| self.roster.probe(awake, address, out));
                     self.review_soon(out);
                 }
@@ -354,26 +316,32 @@ impl Coordinator {
         }
     }
 
-    fn decided(&mut self, now: Now, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
+    fn decided(&mut self, awake: Duration, ledger: Ledger, out: &mut Vec<Action>) {
         let last = std::mem::replace(&mut self.ledger, ledger);
         let Some(topology) = self.ledger.topology.clone() else { return };
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
-                if let Some(latency) = run.decided(awake, &self.ledger) {
-                    self.stragglers.committed(now.uptime, latency, run.leeway());
-                    self.concerns.committed(&topology);
-                    self.cut_off = None;
+                if run.decided(awake, &self.ledger) {
+                    self.roster.breaks.forgive(|ends| ends.iter().all(|end| topology.members.contains(end)));
+                    self.concerns.stall.tried.clear();
+                    self.committed_at = awake;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
                     run.wants_checkpoint = false;
                     self.moves.checkpoint_saved(awake);
+                    self.calm.checkpoint_saved(awake);
                 }
             }
             return;
         }
+        // An end that is let in has shown that it reaches the other. Were the cut held against it, it would go again at once.
+        let is_new = |end: &Member| last.topology.as_ref().is_some_and(|last| !last.members.contains(end));
+        self.roster
+            .breaks
+            .forgive(|ends| ends.iter().all(|end| topology.members.contains(end)) && ends.iter().any(is_new));
         self.roster.begin(awake, &topology);
-        self.concerns.begin(awake);
-        self.stragglers.begin(awake, &topology);
+        self.concerns.begin();
+        self.to_shed.clear();
         self.moves.begin(last.topology.as_deref(), &topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
@@ -381,14 +349,22 @@ impl Coordinator {
         out.extend(
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
-        out.push(Action::Seat(standings(&topology, last, self.clocks.voters())));
-        // What made this node a bad member makes it a bad leader too. For a failing disk, see [`handover`].
+        self.seat(&topology, last, out);
+        // What made this node a bad member makes it a bad leader too. For a failing disk, see [`health`].
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
         let is_left_out = (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some();
-        if is_left_out && !self.has_failing_disk() {
-            out.push(Action::Resign);
+        if is_left_out && !self.roster.answer(me).is_some_and(|own| self.roster.has_worse_disk(own)) {
+            out.push(Action::Resign(None));
         }
+    }
+
+    /// A change of seats takes several syncs in a row. While most disks are failing it would end the term, so no seat is given.
+    fn seat(&mut self, topology: &Topology, last: Option<&Topology>, out: &mut Vec<Action>) {
+        self.are_seats_held = self.roster.are_disks_failing();
+        let mut standings = standings(topology, last, self.clocks.voters());
+        standings.retain(|(node, _)| !self.are_seats_held || self.clocks.voters().contains(&node.address));
+        out.push(Action::Seat(standings));
     }
 
     /// Tells a node why it sees no ticks.
@@ -397,7 +373,7 @@ impl Coordinator {
         let excluded = self.ledger.topology.is_some() && !self.roster.is_member(member);
         // Whatever reason it is given, a node that was cut off gets back in only by reaching its peers.
         let (because, must_reach) =
-            if excluded { self.roster.explain_absence(&member.address) } else { Default::default() };
+            if excluded { self.roster.explain_absence(awake, &member.address) } else { Default::default() };
         let mut notice = Notice { generation, excluded, must_reach, ..Notice::default() };
         let shed =
             self.ledger.topology.as_ref().and_then(|topology| topology.shed.iter().find(|shed| shed.member == *member));
@@ -414,7 +390,10 @@ impl Coordinator {
             notice.shed = true;
         } else if let Some(reason) = self.objection_to_join(awake, &member.address) {
             notice.reason = reason;
+        } else if let Some(reason) = self.objection_to_plans(awake).filter(|_| excluded && because.is_empty()) {
+            notice.reason = format!("this node will join shortly, but not while {reason}");
         } else if excluded {
+            let because = if because.is_empty() { "it has only just arrived" } else { &because };
             notice.reason = format!("this node is left out for now, because {because}");
         } else if matches!(self.phase, Phase::Running(_)) {
             (notice.reason, notice.missing) = self.concerns.stall.explain(generation);
@@ -422,16 +401,26 @@ impl Coordinator {
         } else {
             notice.reason = "a new generation is being formed".into();
         }
-        let of_laggard = self.ledger.topology.as_ref().filter(|_| self.concerns.stall.must_ping(&member.address));
-        if let Some(topology) = self.topology_to_survey().or(of_laggard).filter(|_| !excluded) {
-            let peers = self.concerns.links.to_survey(topology, member);
-            notice.must_reach.extend(peers.into_iter().map(|peer| topology.member(peer).address.clone()));
-        }
-        if self.clocks.voters().contains(&member.address) {
-            notice.must_reach.extend(self.for_voters_to_ping(awake));
-            notice.cuts = self.concerns.links.to_bequeath(awake);
+        if let Some(topology) = self.ledger.topology.as_ref().filter(|_| !notice.drained) {
+            notice.must_reach.extend(self.to_survey(awake, topology, member));
         }
         Action::Send(member.address.clone(), Message::Member(ToMember::Notice(notice)))
+    }
+
+    /// Whom a node should ping, besides those that it pings by itself in a small cluster.
+    fn to_survey(&self, awake: Duration, topology: &Topology, node: &Member) -> Vec<Address> {
+        let (laggards, voters) = (&self.concerns.stall.laggards, self.clocks.voters());
+        let is_small = topology.members.len() <= MAX_FULL_SURVEY;
+        let is_laggard = laggards.len() <= MAX_FULL_SURVEY && laggards.contains(&node.address);
+        let is_suspect = |peer: &&Member| {
+            let has_broken = || self.roster.breaks.is_between([&node.machine, &peer.machine]);
+            if is_small { !self.roster.is_member(node) } else { is_laggard || has_broken() }
+        };
+        let mut peers = BTreeSet::from_iter(topology.members.iter().filter(is_suspect).map(|peer| &peer.address));
+        if voters.contains(&node.address) {
+            peers.extend(health::sought(&self.roster, awake, topology).map(|peer| &peer.address).chain(voters));
+        }
+        peers.into_iter().cloned().collect()
     }
 }
 

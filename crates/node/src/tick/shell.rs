@@ -41,7 +41,8 @@ struct Running {
 
 impl Shell {
     pub fn new(parts: Arc<Parts>, reports: Reports) -> Self {
-        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count());
+        let keys = parts.config.sealing_keys.clone();
+        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count(), keys);
         Self { parts, driver, reports, gauge: Gauge::default(), running: None }
     }
 
@@ -156,6 +157,7 @@ impl Shell {
                     cost,
                     path: workers.tracer.vote(time),
                     last_reopened,
+                    are_views_behind: !ingest.admission.lock().backpressure.lag().is_zero(),
                 };
                 core.control.vote(generation, time, vote);
             }
@@ -249,7 +251,7 @@ impl Shell {
         let (members, moving) = (topology.members.len(), topology.shards_moving());
         tracing::info!(generation = %topology.generation, start = %topology.start, members, moving, "entering");
         self.parts.history.lock().enter(topology);
-        self.parts.replication.enter(topology.generation, topology.checkpoints);
+        self.parts.replication.enter(local_topology);
         let mut tasks = JoinSet::new();
         let channel = recover::begin(&self.parts, local_topology, plan, missed_ticks, &self.reports, &mut tasks)?;
         let saver = Saver::start(&self.parts, local_topology, channel, &self.reports, &mut tasks);

@@ -36,6 +36,9 @@ pub struct TableColumn {
     /// Whether its default has been altered, so that writers which left it out may have got another.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub had_other_default: bool,
+    /// Whether it may have been, before that was recorded, and its rows have yet to be looked at.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_doubtful_default: bool,
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,
@@ -166,8 +169,7 @@ impl TableColumn {
     pub(super) fn warning(&self) -> Option<String> {
         let spelled = crate::statement::parse_type(&self.data_type).ok()?;
         let own = crate::types::Declared::of(&spelled, super::Edition::CURRENT).ok()?.data_type();
-        let what =
-            "are kept as the texts that they are given as: nothing checks or compares them, and they sort as texts";
+        let what = "are kept as the texts that they are given as: nothing checks, compares or sorts them";
         matches!(own.item().unwrap_or(&own), crate::SqlType::Opaque(_))
             .then(|| format!("the {own} values of column \"{}\" {what}", self.name))
     }
