@@ -252,6 +252,20 @@ latter, so some that are named here are not in the history.
 - [780](780-what-did-the-fixes-cost.md) What did the fixes cost?
 - [781](781-how-were-the-contradictions-settled.md) How were the manual's contradictions settled?
 
+**Demanding what was guessed**
+
+- [810](810-what-may-a-kafka-source-guess.md) What may a Kafka source guess?
+- [820](820-how-does-a-load-know-a-file-again.md) How does a load know a file again?
+- [821](821-how-wide-is-a-batchs-hash.md) How wide is a batch's hash?
+- [830](830-how-does-a-retraction-keep-up-with-a-default.md) How does a retraction keep up with a default?
+- [831](831-how-does-a-restart-commit-beside-writers.md) How does a RESTART commit beside writers?
+- [840](840-what-is-read-while-a-source-stands-still.md) What is read while a source stands still?
+- [841](841-who-checks-postgresqls-certificate.md) Who checks PostgreSQL's certificate?
+- [842](842-what-type-has-a-column-that-we-cannot-compute-with.md) What type has a column that we can't compute with?
+- [850](850-what-does-a-subscriber-resume-by.md) What does a subscriber resume by?
+- [851](851-how-are-guesses-at-a-password-slowed.md) How are guesses at a password slowed?
+- [852](852-how-are-secrets-sealed.md) How are connectors' secrets sealed?
+
 ## Bugs
 
 One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
@@ -460,6 +474,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cast in a frame's offset was a syntax error](bugs/bug-new-a-cast-in-a-frames-offset-was-a-syntax-error.md)
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A change after a new label ends subscribers](bugs/bug-new-a-change-after-a-new-label-ends-subscribers.md)
+- [A change to an expired row left a negative one](bugs/bug-new-a-change-to-an-expired-row-left-a-negative-one.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A check counted a COPY's rows from zero](bugs/bug-new-a-check-counted-a-copys-rows-from-zero.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
@@ -468,6 +483,25 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
+- [A failed flush at exit was only printed](bugs/bug-new-a-failed-flush-at-exit-was-only-printed.md)
+- [A false alert while a source reloaded](bugs/bug-new-a-false-alert-while-a-source-reloads.md)
+- [A Kafka source guessed units and scales](bugs/bug-new-a-kafka-source-guessed-units-and-scales.md)
+- [A Kafka source took hidden settings for the defaults](bugs/bug-new-a-kafka-source-took-hidden-settings-for-the-defaults.md)
+- [A new file was refused for its rows](bugs/bug-new-a-new-file-was-refused-for-its-rows.md)
+- [A node's folder had enough to sign in as any user](bugs/bug-new-a-folder-had-enough-to-sign-in.md)
+- [A producer's array was rounded](bugs/bug-new-a-producers-array-was-rounded.md)
+- [A RANGE of months differed in a view](bugs/bug-new-a-range-of-months-differed-in-a-view.md)
+- [A reader's failing condition saw past a view](bugs/bug-new-a-failing-condition-saw-past-a-view.md)
+- [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
+- [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
+- [A summer's date fell in the bucket before](bugs/bug-new-a-summer-date-fell-in-the-bucket-before.md)
+- [An impostor got the upstream's password](bugs/bug-new-an-impostor-got-the-upstreams-password.md)
+- [An upsert was stored and deleted by different keys](bugs/bug-new-an-upsert-was-stored-and-deleted-by-different-keys.md)
+- [Another batch passed for a duplicate](bugs/bug-new-another-batch-passed-for-a-duplicate.md)
+- [Connect's JSON became rows of NULLs](bugs/bug-new-connects-json-became-rows-of-nulls.md)
+- [Connectors' secrets lay in the nodes' folders in the clear](bugs/bug-new-secrets-lay-in-the-clear.md)
+- [Guesses at a password were not slowed](bugs/bug-new-guesses-at-a-password-were-not-slowed.md)
+- [Kubernetes removed the next pod before the last one's copies were whole](bugs/bug-new-kubernetes-removed-pods-before-copies-were-whole.md)
 - [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
 - [A command ignored `--user` without `--credentials`](bugs/bug-new-a-command-ignored-its-user.md)
@@ -1012,3 +1046,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`width_bucket` compared quoted bounds as text](bugs/bug-new-width-bucket-compared-quoted-bounds-as-text.md)
 - [`width_bucket` refused arguments that were all quoted](bugs/bug-new-width-bucket-refused-all-quoted-arguments.md)
 - [`width_bucket` took bounds that make no buckets](bugs/bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
+- [With a thousand followed views, losing one node was an outage that did not end](bugs/bug-new-a-thousand-followed-views-stopped-the-ticks.md)
