@@ -20,3 +20,5 @@ apart, also cover the 2 s after which the node's vote counts. The guess is gone.
 **Test:** `tests/operations/test_replacing_pods.py`
 
 **Cost:** A pod that returns gets no clients through the Service until the repair is done.
+
+**An independent check, by a model.** The latch missed [a node that returns without a restart](bug-new-a-paused-pod-was-ready-before-it-had-caught-up.md).

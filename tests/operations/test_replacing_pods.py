@@ -58,3 +58,16 @@ def test_pods_that_kept_their_volumes_take_clients_while_another_is_refilled(req
     eventually(lambda: passes_its_probe(cluster[0]) and passes_its_probe(cluster[1]))
     assert not passes_its_probe(cluster[2])
     eventually(lambda: passes_its_probe(cluster[2]), seconds=90)
+
+
+@in_namespace
+def test_a_pod_that_was_paused_passes_its_probe_only_once_it_has_caught_up(request, tmp_path, start_cluster):
+    cluster = cluster_that_copies_slowly(start_cluster, 3)
+    cluster[2].pause()
+    eventually(lambda: cluster[0].status()["shards_short_of_copies"])
+    cluster.wait_ready(cluster.nodes[:2])
+    cluster[0].sql(f"INSERT INTO t SELECT i, md5(i::text) || md5((-i)::text) FROM generate_series(-{ROWS}, -1) i")
+    cluster[2].resume()
+    eventually(lambda: all(node["up"] for node in cluster[0].status()["nodes"]))
+    eventually(lambda: passes_its_probe(cluster[2]), seconds=90)
+    assert cluster[2].status()["shards_short_of_copies"] == 0

@@ -1,30 +1,45 @@
-//! When the gap that this node's last process left has been made up for, so that another machine may be taken away.
+//! When the gap that this node's absence left has been made up for, so that another machine may be taken away.
 //!
 //! It is once no shard lacks a copy that it could have. A node that came back with all its own copies whole left no gap,
-//! as after a cold start. Later failures of others don't take it back: each of those nodes answers for its own.
+//! as after a cold start. Later failures of others don't take it back: each of those nodes answers for its own. But one
+//! that was paused or cut off returns with no whole copy, and has a new gap to answer for.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use control::{Shard, Topology};
+use control::{Replica, Shard, Topology};
 
 use crate::start::Parts;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// Sets [`Parts::has_healed`] when it has, and ends.
+/// Keeps [`Parts::has_healed`].
 pub async fn watch(parts: Arc<Parts>) {
-    let first = ready_topology(&parts).await;
-    let me = first.node_at(&parts.config.address);
-    let own = Vec::from_iter(first.shards.iter().filter_map(|shard| shard.replica_on(me?)));
-    if own.is_empty() || own.iter().any(|copy| !copy.whole) {
-        while lacks_copies(&*ready_topology(&parts).await) {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
+    let own = own_copies(&parts, &*ready_topology(&parts).await);
+    let mut has_gap = own.is_empty() || own.iter().any(|copy| !copy.whole);
+    loop {
+        let topology = ready_topology(&parts).await;
+        has_gap = has_gap && lacks_copies(&topology) || has_returned(&parts, &topology);
+        parts.has_healed.store(!has_gap, Relaxed);
+        tokio::time::sleep(LOOK_EVERY).await;
     }
-    parts.has_healed.store(true, Relaxed);
+}
+
+/// It looks for itself, since a node is ready before [`watch`] has seen it return.
+pub fn has_healed(parts: &Parts) -> bool {
+    parts.core.control.outlook().topology.is_some_and(|topology| !has_returned(parts, &topology))
+        && parts.has_healed.load(Relaxed)
+}
+
+fn has_returned(parts: &Parts, topology: &Topology) -> bool {
+    own_copies(parts, topology).iter().all(|copy| !copy.whole) && lacks_copies(topology)
+}
+
+fn own_copies(parts: &Parts, topology: &Topology) -> Vec<Replica> {
+    let me = topology.node_at(&parts.config.address);
+    topology.shards.iter().filter_map(|shard| shard.replica_on(me?)).collect()
 }
 
 /// Until a generation is ready, it may count copies that are lost.

@@ -491,9 +491,9 @@ impl Node {
         self.0.is_ready()
     }
 
-    /// Whether the copies that went with its last process have been made up for. Until then no other node should be removed.
+    /// Whether the copies that went with its absence have been made up for. Until then no other node should be removed.
     pub fn has_healed(&self) -> bool {
-        self.0.has_healed.load(std::sync::atomic::Ordering::Relaxed)
+        healing::has_healed(&self.0)
     }
 
     /// For the parts above this one that speak to their like on other nodes.

@@ -69,8 +69,9 @@ async fn ready(State(started): State<Started>) -> (StatusCode, &'static str) {
 }
 
 async fn whole(State(started): State<Started>) -> (StatusCode, &'static str) {
-    if started.get().is_some_and(|(node, _)| node.has_healed()) {
-        ready(State(started)).await
+    // In this order, so that the copies are those of the generation that is ready.
+    if started.get().is_some_and(|(node, _)| node.is_ready() && node.has_healed()) {
+        (StatusCode::OK, "ready\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready, or shards are short of copies\n")
     }
