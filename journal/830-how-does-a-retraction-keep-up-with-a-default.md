@@ -21,6 +21,14 @@ early once every column is. A restore reads the table's files beforehand instead
 
 **The limit.** Only tables that are known to be of the first version are scanned: in its folders, dumps and backups, and in folders that have gone on to the second. A table that the second
 version restored has lost that trace, and so has one that it rewrote, unless a younger relation of the first version is left. We weighed scanning every table of the second version too. But a
-column whose rows hold several values is the usual case, so nearly every default of a table without a key would be marked, in clusters whose records are right.
+column whose rows hold several values is the usual case, so nearly every default of a table without a key would be marked, in clusters whose records are right. [900](900-which-stored-defaults-can-be-trusted.md) chose that after all.
 
 **A wrong guess.** We took the ways to alter a default to be known. A first probe found another: `SET (timezone = ...)` reads a default's literal anew.
+
+**An independent check, by a model.** It found the limit wider than stated, and [a gap while a default is in doubt](bugs/bug-new-a-doubtful-default-could-be-altered-unchecked.md). These held:
+
+- 32 pairs of a default and a change, with the retraction before and after its row: domains, zones, scales, `CITEXT`, intervals, and a column that is dropped and added again. Each cancelled or was refused, but for a `USING` that gave the written column itself other values.
+- A retraction in an open transaction or an open `COPY` while the `ALTER` commits fails with 40001.
+- 85 changes beside three retracting producers each stranded nothing.
+- `SET DEFAULT` on 4 million rows without a key took 0.03 s, once, on a busy machine. A table on disk was not tried.
+- The scanning node was killed three times during an upgrade's scan of 30 tables. No retraction was taken that could miss, and every doubt ended.

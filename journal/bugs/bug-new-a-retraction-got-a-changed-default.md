@@ -10,7 +10,7 @@
 
 That fix left out `INSERT` with `_diff`, which now passes the same check as `COPY`. A model that tested the core then found two more ways to part a default from its rows: a first `SET DEFAULT` on a column that writers could leave NULL, and a new type. So the rule no longer looks at the kind of statement. It converts the old default as the rows are converted, and compares that with the new one (`sql::catalog::alter::other_default`).
 
-The first version kept no such record, so its tables' rows are looked at once: at the upgrade of a folder, and before the restore of a dump or a backup. A default that every row holds has not been altered in any way that matters. Any other is marked. [830](../830-how-does-a-retraction-keep-up-with-a-default.md) has the choice, and its limit.
+The first version kept no such record, and the second none of which tables came from the first. So the rows of their tables are looked at once: at the upgrade of a folder, and before the restore of a dump or a backup. A default that every row holds has not been altered in any way that matters. Any other is marked. [830](../830-how-does-a-retraction-keep-up-with-a-default.md) and [900](../900-which-stored-defaults-can-be-trusted.md) have the choices.
 
 A table's new time zone was a third way to part a default from its rows, and defaults were compared in UTC instead of the table's zone. Both are mended.
 

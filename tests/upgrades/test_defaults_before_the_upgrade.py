@@ -1,4 +1,4 @@
-"""The first version does not record that a default has been altered, so its tables' rows are looked at once."""
+"""The first version does not record that a default has been altered, so the rows of earlier tables are looked at once."""
 
 import contextlib
 
@@ -37,9 +37,30 @@ def test_a_retraction_does_not_miss_a_row_of_the_first_versions_dump(lone, tmp_p
     assert lone.sql("SELECT * FROM signed_rows('altered')") == []
 
 
+@pytest.mark.parametrize(("command", "name"), [("restore", "backup"), ("load", "dump")])
+def test_a_retraction_does_not_miss_a_row_that_the_second_version_passed_on(lone, tmp_path, command, name):
+    unpack(two_versions.ARCHIVE, tmp_path)
+    deltrie(command, tmp_path / name, "--at", lone.address).check_returncode()
+    assert [retract(lone, table) for table in ("altered", "unaltered")] == [False, True]
+    assert lone.sql("SELECT * FROM signed_rows('altered') UNION ALL SELECT * FROM signed_rows('unaltered')") == [(1, 5, 1)]
+
+
+def test_an_owner_can_say_that_a_default_was_never_altered(tmp_path):
+    with running(unpack(two_versions.ARCHIVE, tmp_path)[0]) as node:
+        assert not retract(node, "recorded")
+        with pytest.raises(psycopg.errors.UndefinedColumn) as refused:
+            node.sql("INSERT INTO recorded (a, _diff) VALUES (1, -1)")
+        node.sql(refused.value.diag.message_hint.split(", ")[1].rstrip("."))
+        node.restart()
+        assert retract(node, "recorded")
+        assert node.sql("SELECT * FROM signed_rows('recorded')") == [(2, 7, 1)]
+        node.sql("ALTER TABLE recorded ALTER c SET DEFAULT 7")
+        assert not retract(node, "recorded")
+
+
 def test_an_upgrade_refuses_only_the_retractions_that_could_miss(lone, tmp_path):
     with running(unpack(two_versions.ARCHIVE, tmp_path)[0]) as node:
-        assert [retract(node, table) for table in ("altered", "unaltered", "recorded")] == [False, True, True]
+        assert [retract(node, table) for table in ("altered", "unaltered")] == [False, True]
         assert node.sql("SELECT * FROM signed_rows('unaltered')") == []
         # What was found is kept.
         node.sql("INSERT INTO unaltered VALUES (1, 6), (2, 7); DELETE FROM altered")

@@ -488,6 +488,7 @@ impl Draft<'_> {
             // A producer that could leave it out still can.
             (ColumnAction::SetDefault(None), _) => new.default = column.default.and(Some("NULL".to_owned())),
             (ColumnAction::SetDefault(default), _) => new.default.clone_from(default),
+            (ColumnAction::HadNoOtherDefault, _) => (new.had_other_default, new.has_doubtful_default) = (false, false),
             (ColumnAction::SetNotNull(false), _) if is_in_key => {
                 return Err(Error::new(SqlState::INVALID_DEFINITION, format!("column \"{name}\" is in a primary key")));
             }

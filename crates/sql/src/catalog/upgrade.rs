@@ -70,7 +70,7 @@ impl Catalog {
             catalog.definitions.insert(relation.id, Arc::new(definition));
         }
         if former < Version::THIRD {
-            catalog.doubt_first_defaults();
+            catalog.doubt_defaults();
         }
         Altered::to(catalog)
     }

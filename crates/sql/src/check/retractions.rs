@@ -38,9 +38,13 @@ impl Relation {
     }
 
     pub(crate) fn default_varies(&self, position: usize) -> bool {
+        self.default_is_known_to_vary(position) || self.column(position).is_some_and(|it| it.has_doubtful_default)
+    }
+
+    fn default_is_known_to_vary(&self, position: usize) -> bool {
         self.default_varies_by_row(position)
             || self.rules[position].default.as_ref().is_some_and(Scalar::uses_now)
-            || self.column(position).is_some_and(|it| it.had_other_default || it.has_doubtful_default)
+            || self.column(position).is_some_and(|it| it.had_other_default)
     }
 
     fn column(&self, position: usize) -> Option<&TableColumn> {
@@ -62,10 +66,11 @@ impl Relation {
     /// Whether a row that is written to this table may fail to cancel its like, which was retracted from the version `old`.
     pub fn strands_retractions_of(&self, old: &Self) -> bool {
         let was_steady = |at: usize| {
-            !old.default_varies(at) && (old.rules[at].default.is_some() || old.schema.field(at).is_nullable())
+            !old.default_is_known_to_vary(at) && (old.rules[at].default.is_some() || old.schema.field(at).is_nullable())
         };
-        let comes_to_vary =
-            |at: usize| self.default_varies(at) && old.position_of(self.column_ids[at]).is_none_or(was_steady);
+        let comes_to_vary = |at: usize| {
+            self.default_is_known_to_vary(at) && old.position_of(self.column_ids[at]).is_none_or(was_steady)
+        };
         self.kind == Kind::Table && old.kind == Kind::Table && (0..self.rules.len()).any(comes_to_vary)
     }
 
@@ -104,7 +109,14 @@ impl Relation {
         }
         let message =
             format!("a retraction needs the {new}column \"{name}\" of table \"{table}\", whose default varies");
-        Error::new(SqlState::UNDEFINED_COLUMN, message)
+        let error = Error::new(SqlState::UNDEFINED_COLUMN, message);
+        if !self.column(position).is_some_and(|it| it.had_other_default) {
+            return error;
+        }
+        let (table, name) = (self.qualified.sql(), crate::quote_identifier(name));
+        error.with_hint(format!(
+            "Give it a value. Only if no row has got an earlier default, ALTER TABLE {table} ALTER {name} HAD NO OTHER DEFAULT."
+        ))
     }
 }
 

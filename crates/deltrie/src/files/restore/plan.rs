@@ -49,7 +49,7 @@ pub fn plan(mut definitions: Vec<Definition>, version: repr::Version, source: Op
         definition.surroundings = surroundings.clone();
         let mut step = Step::of(definition, &catalog, source);
         // Rows that can't be read will fail their loading.
-        if let Some(source) = source.filter(|_| version == repr::Version::FIRST && step.definition.is_table)
+        if let Some(source) = source.filter(|_| version < repr::Version::THIRD && step.definition.is_table)
             && let Ok(sql) = with_defaults_checked(&step.definition, source)
         {
             step.definition.sql = sql;
@@ -149,8 +149,8 @@ impl Rows<'_> {
     }
 }
 
-/// The statement of a table from the first version, which kept no record of altered defaults. Each that some row does not hold is
-/// marked as one.
+/// The statement of a table whose defaults may have been altered with no record. Each that some row does not hold is marked as
+/// altered.
 fn with_defaults_checked(definition: &Definition, source: &Source) -> Result<String> {
     let table = definition.table()?;
     let doubtful = table.steady_defaults();

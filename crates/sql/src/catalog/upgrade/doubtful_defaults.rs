@@ -1,4 +1,5 @@
-//! The defaults of tables from the first version, which kept no record of having altered one.
+//! The defaults of tables from before the third version. The first kept no record of having altered one, and the second none of
+//! which tables came from the first.
 //!
 //! Such a default is *doubtful* until its table's rows have been looked at, and no retraction can leave its column out. If every
 //! row holds it, none has got another. If not, the column counts as one that has had another default.
@@ -6,20 +7,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use repr::Version;
-
 use crate::catalog::salvage::lone_statement;
 use crate::catalog::{Altered, Catalog, Definition, Form, Relation, SearchPath};
 use crate::statement::Command;
 use crate::{Error, Result};
 
 impl Catalog {
-    /// For the change that takes the cluster to [`Version::THIRD`].
-    pub(super) fn doubt_first_defaults(&mut self) {
-        let is_first = |it: &&Arc<Definition>| it.created.is_some_and(|time| self.version_at(time) == Version::FIRST);
-        // Ids rise, so a table that has been rewritten since is known by any younger relation of that version.
-        let Some(last) = self.definitions.values().filter(is_first).map(|it| it.id).max() else { return };
-        for table in self.relations.values().filter(|it| it.is_table() && it.lineage <= last) {
+    /// For the change that takes the cluster to [`repr::Version::THIRD`].
+    pub(super) fn doubt_defaults(&mut self) {
+        for table in self.relations.values().filter(|it| it.is_table()) {
             let (columns, mut definition) = (table.steady_defaults(), Definition::clone(&self.definitions[&table.id]));
             if let Some(Form::Table(form)) = definition.form.as_mut().filter(|_| !columns.is_empty()) {
                 columns.into_iter().for_each(|at| Arc::make_mut(form).columns[at].has_doubtful_default = true);
@@ -67,5 +63,29 @@ impl Relation {
         let mut table = table.clone();
         columns.iter().for_each(|&at| Arc::make_mut(&mut table).columns[at].had_other_default = true);
         Ok(table.statement(&self.qualified))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use repr::Version;
+
+    use super::*;
+
+    #[test]
+    fn a_default_that_is_altered_while_in_doubt_strands_retractions() {
+        let table = |column: &str, is_doubted: bool| {
+            let sql = format!("CREATE TABLE t (a INT, c INT {column})");
+            let (mut catalog, id) = Catalog::empty_at(Version::THIRD).recreate(&sql, 2).unwrap();
+            if is_doubted {
+                catalog.doubt_defaults();
+                catalog.redefine(Definition::clone(&catalog.definitions[&id]), &SearchPath::DEFAULT).unwrap();
+            }
+            catalog.relations[&id].clone()
+        };
+        let doubted = table("DEFAULT 5", true);
+        assert_eq!(doubted.doubtful_defaults(), BTreeSet::from([1]));
+        assert!(table("DEFAULT 6 HAD OTHER DEFAULT", false).strands_retractions_of(&doubted));
+        assert!(!doubted.strands_retractions_of(&doubted));
     }
 }

@@ -44,11 +44,24 @@ pub enum Action {
 #[derive(Clone, Debug)]
 pub enum ColumnAction {
     SetDefault(Option<String>),
+    /// The owner's word that no row has got an earlier default.
+    HadNoOtherDefault,
     SetNotNull(bool),
-    SetType { data_type: String, using: Option<String> },
-    AddIdentity { is_always: bool, options: SequenceOptions },
-    SetIdentity { is_always: Option<bool>, options: SequenceOptions },
-    DropIdentity { if_exists: bool },
+    SetType {
+        data_type: String,
+        using: Option<String>,
+    },
+    AddIdentity {
+        is_always: bool,
+        options: SequenceOptions,
+    },
+    SetIdentity {
+        is_always: Option<bool>,
+        options: SequenceOptions,
+    },
+    DropIdentity {
+        if_exists: bool,
+    },
 }
 
 pub fn alter(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
@@ -145,6 +158,8 @@ fn column_action(cursor: &mut Cursor) -> Result<Option<ColumnAction>> {
         ColumnAction::SetDefault(Some(cursor.expression()?))
     } else if cursor.eat("drop default") {
         ColumnAction::SetDefault(None)
+    } else if cursor.eat("had no other default") {
+        ColumnAction::HadNoOtherDefault
     } else if let Some(words) = cursor.eat_any(&["set not null", "drop not null"]) {
         ColumnAction::SetNotNull(words == "set not null")
     } else if cursor.eat_any(&["set data type", "type"]).is_some() {
