@@ -19,3 +19,5 @@ Draws between the statement's first look at the catalog and its mark count as ea
 
 **Cost.** A draw for something else waits too, for up to 20 s, and `lock_timeout` does not end that wait, though `statement_timeout` does. A deadlock through it is ended by the lease.
 `test_a_restart_after_the_last_id_commits_beside_writers` commits 15 such migrations of 15 beside four writers. We timed nothing.
+
+**An independent check, by a model.** The node of a locked `RESTART` was killed three times and paused three times, before and about its commit, beside three writers. None of their 645 inserts failed, and no value came twice. They went on within 0.2 s of a kill and 2.7 s of a pause. `tests/random_schedules.py` draws such restarts, and `SET DEFAULT` on a table without a key: 700 new schedules were right. The test that demanded the exemption was replaced by stricter ones, which also require that no value comes twice.

@@ -97,6 +97,11 @@ class Draws:
         t = self.random.choice("ab")
         return [Step(self.random.choice([f"LOCK TABLE {t}", f"SELECT n FROM {t} WHERE id = 1 FOR UPDATE"]))]
 
+    def restart(self, _):
+        """The table is emptied, so a number that it gets twice was given twice since the restart."""
+        restart = f"ALTER SEQUENCE log_number_seq RESTART WITH {self.random.randint(2, 6)}"
+        return [Step("LOCK TABLE log"), Step("TRUNCATE log", "write"), Step(restart)]
+
     def definition(self, _):
         t, n = self.random.choice("ab"), next(self.numbers)
         texts = [
@@ -104,6 +109,7 @@ class Draws:
             f"ALTER TABLE {t} DROP m",
             f"ALTER TABLE {t} ALTER n TYPE BIGINT",
             f"ALTER TABLE {t} ALTER n SET DEFAULT {n}",
+            f"ALTER TABLE log ALTER n SET DEFAULT {n}",
             f"CREATE TABLE t{n} AS SELECT {n} AS n",
             f"CREATE INDEX i{n} ON {t} (n)",
             f"CREATE VIEW v{n} AS SELECT id FROM {t}",
@@ -131,13 +137,13 @@ class Draws:
         return [Step(text) for text in self.random.choice(scripts)]
 
     def transaction(self):
-        kinds = [self.write, self.read, self.definition, self.swap, self.lock]
+        kinds = [self.write, self.read, self.definition, self.swap, self.lock, self.restart]
         if self.random.random() < 0.4:
-            return Transaction(COMMITTED, self.random.choices(kinds, [6, 1, 4, 1, 0])[0](COMMITTED))
+            return Transaction(COMMITTED, self.random.choices(kinds, [6, 1, 4, 1, 0, 0])[0](COMMITTED))
         level = self.random.choice(LEVELS)
         # After a snapshot, a copy lacks the later rows in PostgreSQL too. So it comes first.
         steps = self.copy() if self.random.random() < 0.2 else []
-        for draw in self.random.choices(kinds, [6, 4, 3, 1, 1], k=self.random.randint(1, 4)):
+        for draw in self.random.choices(kinds, [6, 4, 3, 1, 1, 1], k=self.random.randint(1, 4)):
             if self.random.random() < 0.25:
                 steps += [Step("SAVEPOINT s"), *draw(level), Step(self.random.choice(["RELEASE s", "ROLLBACK TO s"]))]
             else:

@@ -13,3 +13,5 @@
 **Test:** `test_a_view_has_postgresqls_range_of_months_through_the_ends_of_months` in `tests/queries/test_time_zones.py`.
 
 **Cost:** Such a view has one more window, and so one more arrangement of its rows. We did not measure it.
+
+**An independent check, by a model.** 161 drawn queries of two windows each gave PostgreSQL's answers, as queries and as views, through three changes to rows at the ends of months. They had both directions, all kinds of bounds, mixed offsets such as `'1 month -1 day'`, and eight functions. One more differed in `first_value` of intervals, whose keys had ties. `random_sql` draws ranges of months, but its days have no two that reach the same end of a month, so it does not guard this.

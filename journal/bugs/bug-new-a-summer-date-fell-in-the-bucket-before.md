@@ -15,3 +15,5 @@ A retraction computes its generated columns anew, so a stored table with the old
 **Test:** `test_a_bucket_of_dates_starts_on_its_day_in_any_season` in `tests/queries/test_time_zones.py`, and `tests/upgrades/test_earlier_buckets.py`.
 
 **Cost:** A table that keeps the old rule goes on computing the old bucket, until that column or check is replaced.
+
+**An independent check, by a model.** 1,101 days in a row were compared with DuckDB, for four strides, five origins and offsets, and six zones, among them those whose clocks change at midnight. They differ only where a bucket starts on 30 December 2011 in Samoa, which had no such day. Dates and offsets as parameters were right too.

@@ -17,3 +17,5 @@ and its kin), which are steps times arrangements, but a few nanoseconds each.
 **Test:** `tests/subscriptions/test_many_followed_views.py`
 
 **Cost:** A reader that waits for a view whose input fails hears of that in the next tick, and not after the next step.
+
+**An independent check, by a model.** Six readers asked for a join, a view of it and a sum after each of four large writes: alone, while a node was paused, while it was killed, and while the join outgrew its memory. All got their rows within 2 s, or the failure within 6 s, also through the view above the one that failed.
