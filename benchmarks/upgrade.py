@@ -1,6 +1,7 @@
 """Upgrades four nodes one at a time under Larchmont's load, and gives the worst freshness at each step.
 
-The new build differs in a message and in `initcap`, which one extra view of all parcels calls:
+The new build differs in `initcap`, which one extra view of all parcels calls. That takes a build with debug assertions, as
+by CARGO_PROFILE_RELEASE_DEBUG_ASSERTIONS=true, unless it is `--alike`:
 
     python -m benchmarks.upgrade --parcels-per-worker 5M --rate 200k
 
@@ -30,15 +31,15 @@ def finish_rebuild(cluster: Cluster) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seconds", type=int, default=90, help="how long the load lasts")
-    parser.add_argument("--alike", action="store_true", help="upgrade to another file that does everything alike")
+    parser.add_argument("--alike", action="store_true", help="upgrade to another build that does everything alike")
     own, flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="deltrie-upgrade-", dir=".") as name:
         scratch = Path(name).resolve()
-        new_build = (builds.patched if own.alike else builds.with_next_version)(scratch / "deltrie")
+        new_build = (builds.of_other_source if own.alike else builds.with_next_version)(scratch / "deltrie")
 
         def upgrade_a_node(cluster: Cluster) -> None:
             node = next(node for node in cluster.nodes if node.binary != new_build)
-            node.binary = new_build
+            builds.install(node, new_build)
             node.restart()
 
         changes = [create_view, *[upgrade_a_node] * NODES, *([] if own.alike else [finish_rebuild])]

@@ -347,7 +347,7 @@ class Schedule:
         for index, node in enumerate(self.random.sample(self.nodes, len(self.nodes))):
             self.run.repaired()
             self.run.recorder.fault(f"upgrade {node.address}")
-            node.binary = binary
+            builds.install(node, binary)
             node.restart()
             if index in (0, len(self.nodes) - 1):
                 self.run.cluster.wait_ready()

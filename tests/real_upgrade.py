@@ -1,6 +1,6 @@
-"""Upgrades clusters of a released program to this build, a node at a time under load, and checks their views.
+"""Upgrades clusters of a released program to this build under load, and checks their views.
 
-PYTHONPATH=.:tests target/venv/bin/python -m real_upgrade OLD_PROGRAM SEEDS
+PYTHONPATH=.:tests target/venv/bin/python -m real_upgrade OLD_PROGRAM SEEDS [--stop-all]
 
 Random views are filled by the old program, and changed by the new one. If the two computed anything differently, a
 retraction would not cancel its row, and the view would differ from one that is made afterwards.
@@ -14,7 +14,7 @@ from contextlib import closing
 from pathlib import Path
 from unittest import mock
 
-from harness import BINARY, Cluster, Subscriber, eventually
+from harness import BINARY, Cluster, builds, eventually
 from harness.upstream import Upstream
 from random_sql import engines, scenario
 from random_sql.trial import CREATE_MOOD, writing
@@ -42,16 +42,7 @@ def connect_both_ways(node, upstream):
     node.sql(f"CREATE SINK back FROM totals INTO POSTGRES ({connection}, table = 'totals', key = 'shop')")
 
 
-def subscribe_through_a_new_column(node):
-    node.sql("CREATE TABLE widened (a INT)")
-    with Subscriber(node, "SELECT * FROM widened") as subscriber:
-        subscriber.next()
-        node.sql("ALTER TABLE widened ADD b INT")
-        node.sql("INSERT INTO widened VALUES (1, 2)")
-        assert subscriber.through(node.sql("SELECT current_tick()")[0][0]) == {(1,): 1}
-
-
-def roll(cluster, upstream, made):
+def roll(cluster, upstream, made, old_program):
     is_over = threading.Event()
 
     def order():
@@ -61,14 +52,19 @@ def roll(cluster, upstream, made):
     with ThreadPoolExecutor() as pool:
         load = pool.submit(order)
         try:
+            if "--stop-all" in sys.argv:
+                for node in cluster.nodes:
+                    node.binary = BINARY
+                cluster.restart_all()
             for node, step in zip(cluster.nodes, made.steps[2:5], strict=True):
-                node.binary = BINARY
-                node.restart()
+                if node.binary != BINARY:
+                    node.binary = BINARY
+                    node.flags.append(f"--upgrade={builds.name_of(old_program)},{builds.name_of(BINARY)}")
+                    node.restart()
                 cluster.wait_ready().wait_whole()
                 write(node, made, [step])
-                if node is cluster[0]:
-                    subscribe_through_a_new_column(node)
-            eventually(lambda: cluster[0].status()["version"] > 1 and not cluster[0].status()["pinned"], 180)
+            newest = cluster[0].status()["nodes"][0]["version"]
+            eventually(lambda: (said := cluster[0].status())["version"] == newest and not said["pinned"], 180)
         finally:
             is_over.set()
         load.result()
@@ -81,7 +77,6 @@ def upgrade(folder, old_program, seed):
         cluster = Cluster(folder, workers=1).wait_ready()
     try:
         with Upstream() as upstream:
-            assert cluster[0].status()["version"] == 1
             connect_both_ways(cluster[0], upstream)
             with closing(engines.connect(cluster[0])) as db:
                 for statement in [CREATE_MOOD, *(sql for table in made.tables for sql in table.definitions())]:
@@ -89,7 +84,7 @@ def upgrade(folder, old_program, seed):
                 queries = {watch.name: watch.query.sql() for watch in made.watches}
                 views = [it for it, sql in queries.items() if not db.run(f"CREATE MATERIALIZED VIEW {it} AS {sql}").code]
             write(cluster[0], made, made.steps[:2])
-            roll(cluster, upstream, made)
+            roll(cluster, upstream, made, old_program)
             write(cluster[0], made, made.steps[5:])
             expected = sorted(upstream.sql(TOTALS.format("orders")))
             eventually(lambda: sorted(upstream.sql("SELECT * FROM totals")) == expected, what="the sink")

@@ -8,7 +8,7 @@
 
 **Fix:** At the cluster's first version it leaves a mark there. a4d8d79 can't compare that with the file, and refuses it.
 
-**Test:** `tests/real_upgrade.py`. CI does not run that, as it needs the released program.
+**Test:** `load_by_both` in `tests/real_upgrade.py` at 7f0a0307. No cluster can go back to that release any more.
 
 **Cost:** a4d8d79 can't finish such a load. Later files of that table are checked as after a load of that release, by a scan.
 

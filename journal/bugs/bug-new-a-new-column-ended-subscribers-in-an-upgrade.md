@@ -8,6 +8,6 @@
 
 **Fix:** At such a time, only the relation is compared if the query has got more columns. Our first try did so for any query. A model that attacked it showed a subscriber to `to_jsonb(t)` that went on in the old shape, and resumed in the new. That one now ends, unless it also selects `*`.
 
-**Test:** `subscribe_through_a_new_column` in `tests/real_upgrade.py`, which needs the last release.
+**Test:** `subscribe_through_a_new_column` in `tests/real_upgrade.py` at 7f0a0307. No cluster runs at the first version any more.
 
 **Cost:** A subscriber that has gone on like this must start from a snapshot if the table's columns change again after the upgrade.

@@ -6,8 +6,8 @@
 
 **Cause:** This build lets a stored definition name any schema, with no gate. a4d8d79 sets the view's successor aside.
 
-**Fix:** None: there was no time.
+**Fix:** No node of that release can join this one's cluster ([801](../801-what-does-an-earlier-version-leave-behind.md)).
 
 **Test:** None in the project, since it takes the last release's program.
 
-**Cost:** None yet.
+**Cost:** The upgrade stops all nodes.

@@ -8,6 +8,6 @@
 
 **Fix:** The command says that it keeps the version. Nodes refuse one that does not, if the first version would read one of their tables otherwise. We did not refuse all older commands, since that would stop a scheduled job's backups where they are right.
 
-**Test:** `test_a_command_that_would_lose_the_version_is_refused_where_that_matters` in `tests/upgrades/test_pinned_tables.py`.
+**Test:** `test_the_command_of_an_earlier_release_saves_nothing` in `tests/upgrades/test_versions_of_files.py`. Such a command is since refused whatever the tables are.
 
 **Cost:** For an older command, a node binds every table once more. Its backups still name no cluster and have no proof.

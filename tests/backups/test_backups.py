@@ -339,7 +339,7 @@ def test_nodes_write_only_for_an_administrator_and_only_where_the_command_has_le
             return list(client.do_action(flight.Action(action, json.dumps(body).encode()), options))
 
     for folder in (tmp_path / "there", tmp_path / "there/not"):
-        request = {"address": {"Folder": str(folder)}, "verify": False}
+        request = {"address": {"Folder": str(folder)}, "version": node.status()["version"]}
         with expect_status("PERMISSION_DENIED", "ADMINISTER"):
             act("backup", request, writer)
         with expect_status("INVALID_ARGUMENT", "must be shared"):

@@ -1,9 +1,10 @@
 """Other builds of the program, each made by changing a few bytes in a copy of it."""
 
 import re
+import subprocess
 from pathlib import Path
 
-from .cluster import BINARY, ROOT
+from .cluster import BINARY, ROOT, Node
 
 
 def patched(path: Path, *changes: tuple[bytes, bytes]) -> Path:
@@ -16,9 +17,26 @@ def patched(path: Path, *changes: tuple[bytes, bytes]) -> Path:
     return path
 
 
+def name_of(program: Path) -> str:
+    return subprocess.run([program, "--version"], capture_output=True, text=True, check=True).stdout.split()[-1]
+
+
+def of_other_source(path: Path, *changes: tuple[bytes, bytes]) -> Path:
+    name = name_of(BINARY).encode()
+    return patched(path, (name, b"%016x" % (int(name, 16) ^ 0x5555_5555_5555_5555)), *changes)
+
+
+def install(node: Node, program: Path) -> None:
+    """Has the node's next start be that of `program`, as an operator would in an upgrade from this build or back to it."""
+    node.binary = program
+    node.flags = [flag for flag in node.flags if not str(flag).startswith("--upgrade=")]
+    if program != BINARY:
+        node.flags.append(f"--upgrade={name_of(BINARY)},{name_of(program)}")
+
+
 def with_next_version(path: Path) -> Path:
-    """It also has a later cluster version, in which reads use another message and `initcap` gives capitals only."""
-    return patched(path, (b"rehearses the next version: 0", b"rehearses the next version: 1"))
+    """It also has a later cluster version, in which `initcap` gives capitals only. No release build can be made so."""
+    return of_other_source(path, (b"rehearses the next version: 0", b"rehearses the next version: 1"))
 
 
 def with_other_zone_data(path: Path) -> Path:

@@ -1,11 +1,8 @@
 """A table keeps the rules by which its rows were checked, computed and kept: through upgrades, changes and copies."""
 
-import json
-
 import psycopg
 import pytest
 from harness import deltrie, eventually
-from pyarrow import ArrowException, flight
 from random_ddl.trial import WAYS, copy
 from samples import mid_upgrade, namesakes, unpack
 from samples.first_version import ARCHIVE, running
@@ -88,25 +85,3 @@ def test_a_column_keeps_the_type_that_the_first_version_stored_it_as(tmp_path):
         with running(folder, namesakes.PORT) as node:
             eventually(lambda: node.status()["version"] > 2)
             assert node.sql("SELECT * FROM shop.a, shop.b") == [("7", 7)]
-
-
-@pytest.mark.parametrize("command, action", [("backup", "backup"), ("dump", "dump producers")])
-def test_a_command_that_would_lose_the_version_is_refused_where_that_matters(lone, tmp_path, command, action):
-    node = lone("cluster")
-    eventually(lambda: node.status()["version"] > 1)
-
-    def as_the_last_release():
-        body = {"address": {"Folder": str(tmp_path / "no such folder")}, "verify": False, "as_of": 1}
-        try:
-            with node.flight() as client:
-                return str(list(client.do_action(flight.Action(action, json.dumps(body).encode()))))
-        except ArrowException as error:
-            return str(error)
-
-    node.sql("CREATE TABLE same (tag CITEXT CHECK (tag <> 'x'))")
-    node.sql("CREATE TABLE pinned (tag CITEXT CHECK (tag <> 'x'::text)) WITH (version = '1')")
-    assert "earlier release" not in as_the_last_release()
-    node.sql("CREATE SCHEMA s; CREATE DOMAIN s.tag AS CITEXT CHECK (VALUE <> 'x'::text)")
-    node.sql("SET search_path = s; CREATE TABLE t (tag tag)")
-    assert 'table "s.t" with the command of an earlier release' in as_the_last_release()
-    assert deltrie(command, tmp_path / "saved", "--at", node.address).returncode == 0

@@ -1,4 +1,4 @@
-"""A build takes over the views that an earlier one of its protocol saved, so what operators keep is frozen in a sample.
+"""A build takes over the views that the other build of an upgrade saved, so what operators keep is frozen in a sample.
 
 `DELTRIE_RENEW_SAMPLES=1` writes it anew, which is right only for a protocol that has not been released.
 """
@@ -7,7 +7,7 @@ import contextlib
 import os
 import tarfile
 
-from harness import ROOT, Node, eventually
+from harness import BINARY, ROOT, Node, builds, eventually
 from samples import unpack
 
 ARCHIVE = ROOT / "tests/samples/views.tar.xz"
@@ -30,6 +30,8 @@ VIEWS = {
 @contextlib.contextmanager
 def running(folder):
     node = Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], expect=1)
+    if (writer := folder.with_name("build")).exists():
+        node.flags.append(f"--upgrade={writer.read_text()},{builds.name_of(BINARY)}")
     node.start()
     try:
         eventually(lambda: node.status()["ready"])
@@ -54,11 +56,14 @@ def write_sample(folder):
         eventually(lambda: node.status()["checkpoint"] >= written, seconds=300)
     with tarfile.open(ARCHIVE, "w:xz") as archive:
         archive.add(folder, "folder")
+        folder.with_name("build").write_text(builds.name_of(BINARY))
+        archive.add(folder.with_name("build"), "build")
 
 
 def test_the_views_of_the_sample_are_taken_over_and_follow_every_change(tmp_path):
     if os.environ.get("DELTRIE_RENEW_SAMPLES"):
-        write_sample(tmp_path / "new")
+        (tmp_path / "new").mkdir()
+        write_sample(tmp_path / "new/folder")
     with running(unpack(ARCHIVE, tmp_path)[0]) as node:
         add_items(node, 301, 400)
         for change in ("UPDATE items SET kind = 2, price = 0 WHERE id % 3 = 0", "DELETE FROM kinds", "DELETE FROM items"):
@@ -67,5 +72,5 @@ def test_the_views_of_the_sample_are_taken_over_and_follow_every_change(tmp_path
                 assert sorted(node.sql(f"SELECT * FROM {name}")) == sorted(node.sql(query)), name
                 assert node.sql(f"SELECT * FROM negative_rows('{name}')") == []
         recomputations = sum(worker["recomputations"] for worker in node.status()["nodes"][0]["workers"])
-        # A compiler with another version of Unicode makes such a build.
+        # Another protocol makes such a build, or a compiler with another version of Unicode.
         assert recomputations == 0 or "saved by another build" in node.log()

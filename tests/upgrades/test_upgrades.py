@@ -36,8 +36,8 @@ def build(tmp_path_factory, make):
 
 @pytest.fixture(scope="module")
 def like_build(tmp_path_factory):
-    """Another file, which does everything alike."""
-    yield from build(tmp_path_factory, builds.patched)
+    """Another build, which does everything alike."""
+    yield from build(tmp_path_factory, builds.of_other_source)
 
 
 @pytest.fixture(scope="module")
@@ -98,20 +98,20 @@ def check_every_row_cancels(node):
 
 def all_at_once(cluster, binary):
     for node in cluster.nodes:
-        node.binary = binary
+        builds.install(node, binary)
     cluster.restart_all()
 
 
 def one_at_a_time(cluster, binary):
     for node in cluster.nodes:
-        node.binary = binary
+        builds.install(node, binary)
         node.restart()
         cluster.wait_settled()
 
 
 def one_at_a_time_without_waiting(cluster, binary):
     for node in cluster.nodes:
-        node.binary = binary
+        builds.install(node, binary)
         node.restart()
         eventually(node.status)
     cluster.wait_settled()
@@ -158,11 +158,32 @@ def test_a_new_version_rebuilds_just_what_is_made_from_a_changed_function(visite
     check_every_row_cancels(node)
 
 
+def test_the_flag_can_go_once_an_upgrade_is_over(visited, like_build):
+    node, query = visited[0], "SELECT * FROM names"
+    save_views(visited)
+    before = snapshot(node, query)
+    all_at_once(visited, like_build)
+    visit(node, range(701, 801))
+    # The new build adds to the snapshots of the old, which it will not trust without the flag.
+    written = node.status()["time"]
+    builds.install(added := visited.add_node(), like_build)
+    added.restart()
+    visited.wait_settled()
+    eventually(lambda: node.status()["checkpoint"] >= written, what="a checkpoint")
+    for each in visited.nodes:
+        each.flags.pop()
+    visited.restart_all()
+    assert node.sql("SELECT * FROM tallies") == [("Ann Lee", 800)]
+    check_every_row_cancels(node)
+    assert built_since(node, before.time - 1) == set()
+    assert resumed(node, query, before) == {}
+
+
 def test_new_builds_act_as_the_old_while_one_old_node_is_left_and_can_be_rolled_back(visited, next_build):
     node, old = visited[0], visited[2]
     version = node.status()["version"]
     for each in visited.nodes[:2]:
-        each.binary = next_build
+        builds.install(each, next_build)
         each.restart()
         visited.wait_settled()
     assert [each["version"] for each in node.status()["nodes"]] == [version + 1, version + 1, version]
@@ -220,7 +241,7 @@ def test_a_node_that_is_too_old_is_left_out_and_says_why(visited, next_build):
 def test_a_new_version_ends_only_the_subscriptions_that_call_a_changed_function_themselves(visited, next_build):
     node = visited[0]
     version = node.status()["version"]
-    node.binary = next_build
+    builds.install(node, next_build)
     node.restart()
     visited.wait_settled()
     untouched = "SELECT upper(guest), id FROM visits"
@@ -231,7 +252,7 @@ def test_a_new_version_ends_only_the_subscriptions_that_call_a_changed_function_
             ended = pool.submit(calling.through, float("inf"))
             try:
                 for each in visited.nodes[1:]:
-                    each.binary = next_build
+                    builds.install(each, next_build)
                     each.restart()
                     visited.wait_settled()
                 wait_for_version(node, version + 1)
@@ -254,13 +275,13 @@ def test_a_reader_keeps_a_rebuilt_views_former_rows_for_as_long_as_it_holds_thei
     node = visited[0]
     version = node.status()["version"]
     for each in visited.nodes[:2]:
-        each.binary = next_build
+        builds.install(each, next_build)
         each.restart()
         visited.wait_settled()
     with node.connect() as reader:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert reader.execute("SELECT name FROM tallies").fetchall() == [("Ann Lee",)]
-        visited[2].binary = next_build
+        builds.install(visited[2], next_build)
         visited[2].restart()
         # Without a reader, the former rows are dropped after 20 s.
         end = float("inf")
@@ -297,7 +318,7 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
             save_views(cluster)
             before = node.status()
             # A connection ends with its node, so these are made to the one that is restarted first.
-            node.binary = next_build
+            builds.install(node, next_build)
             node.restart()
             cluster.wait_settled()
             views = ["depot_inventory", "late_parcels", "customer_totals", "labels"]
@@ -313,7 +334,7 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
                 following = [pool.submit(follow, subscriber) for subscriber in subscribers]
                 try:
                     for each in cluster.nodes[1:]:
-                        each.binary = next_build
+                        builds.install(each, next_build)
                         each.restart()
                         cluster.wait_settled()
                     wait_for_version(node, before["version"] + 1)
@@ -411,7 +432,7 @@ SLOW_READ = "SELECT id FROM depots WHERE depot = 1 OR depot::text ~ (id || '[a-z
 def test_a_read_that_has_begun_to_answer_outlasts_the_drain_of_the_last_old_node(start_cluster, like_build):
     cluster = start_cluster(nodes=3, workers=1)
     node, old = cluster[0], cluster[2]
-    old.binary = like_build
+    builds.install(old, like_build)
     old.restart()
     cluster.wait_settled()
     node.sql("""CREATE TABLE parcels (id INT, depot INT) WITH (key = 'id');

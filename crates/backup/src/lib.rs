@@ -27,8 +27,6 @@ pub use sum::{Term, sum};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     pub address: Address,
-    /// Always set. Without it, a node of the first version trusts a piece that is there already by its size.
-    pub verify: bool,
 }
 
 /// What the node answers, until it is done.

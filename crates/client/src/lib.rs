@@ -185,7 +185,8 @@ impl Client {
 
     /// For a dump: the last number of every user's producers, at a time that is still held.
     pub async fn dump_producers(&mut self, time: u64) -> Result<BTreeMap<String, u64>> {
-        let answers = self.act_anywhere("dump producers", json!({"as_of": time, "keeps_version": true})).await?;
+        let answers =
+            self.act_anywhere("dump producers", json!({"as_of": time, "version": repr::Version::NEWEST})).await?;
         answers.into_iter().map(|answer| Ok(serde_json::from_value::<(String, u64)>(answer)?)).collect()
     }
 

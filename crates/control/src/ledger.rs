@@ -42,6 +42,7 @@ pub(crate) struct Ledger {
 /// How the nodes of the current generation evaluate SQL. Only nodes that agree on that can talk to each other.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Evaluator {
+    /// An [`exchange::Evaluation`].
     id: u64,
     /// See [`Topology::evaluator_changed`].
     changed: Time,
@@ -125,9 +126,10 @@ impl Ledger {
         if self.topology.is_some() {
             self.retention.interrupt();
         }
-        if draft.evaluator != self.evaluator.id {
-            self.evaluator = Evaluator { id: draft.evaluator, changed: self.committed };
+        if !exchange::Evaluation(draft.evaluator).is_like(exchange::Evaluation(self.evaluator.id)) {
+            self.evaluator.changed = self.committed;
         }
+        self.evaluator.id = draft.evaluator;
         Arc::make_mut(&mut self.lineage).push(self.committed, draft.stamp);
         self.passed_over = Arc::new(draft.passed_over);
         let drained = Arc::make_mut(&mut self.drained);

@@ -30,7 +30,7 @@ static ALLOCATOR: heap::Allocator = heap::Allocator;
 
 /// Keeps SQL views exactly up to date over a durable stream of signed updates.
 #[derive(Parser)]
-#[command(name = "deltrie", version)]
+#[command(name = "deltrie", version = concat!(env!("CARGO_PKG_VERSION"), ", build ", env!("DELTRIE_BUILD")))]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use gateway::{Credentials, Limits, Ports};
-use node::{Address, Node};
+use node::{Address, Node, Upgrade};
 use tracing_subscriber::EnvFilter;
 
 use crate::process;
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// snapshot or a backup can then lose acknowledged writes
     #[arg(long, env = "DELTRIE_DISK_NEVER_GOES_BACK", value_parser = clap::builder::BoolishValueParser::new())]
     disk_never_goes_back: bool,
+    /// Lets nodes of these two builds work together, and use each other's saved views. `deltrie --version` prints a build
+    #[arg(long, env = "DELTRIE_UPGRADE", value_name = "OLD,NEW")]
+    upgrade: Option<Upgrade>,
     /// The failure domain; copies go on different machines [default: the host's name, or in a container its boot id]
     #[arg(long, env = "DELTRIE_MACHINE")]
     machine: Option<String>,
@@ -88,7 +91,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     process::abort_on_panic();
     let credentials = credentials(&arguments).await?;
     let config = node_config(&arguments, credentials.as_ref());
-    let address = config.address.clone();
+    let (address, build) = (config.address.clone(), config.build);
+    if let Some(upgrade) = config.upgrade.filter(|upgrade| upgrade.partner_of(build).is_none()) {
+        tracing::warn!(%upgrade, %build, "--upgrade does not name this build, and has no effect");
+    }
     let limits = Limits {
         connections: process::connections_within_open_files(arguments.max_connections as usize),
         query_time: Duration::from_secs(arguments.max_query_seconds.into()),
@@ -97,7 +103,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };
     let mut ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
     let node = ports.answer_checks_during(Node::start(config)).await.map_err(in_full)?;
-    tracing::info!(%address, secure, version = env!("CARGO_PKG_VERSION"), "listening");
+    tracing::info!(%address, secure, version = env!("CARGO_PKG_VERSION"), %build, "listening");
     tokio::select! {
         outcome = ports.serve(node.clone()) => outcome.context("a port has failed"),
         error = node.failed() => Err(in_full(error)),
@@ -138,6 +144,8 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         producer_idle_time: Duration::from_secs(arguments.producer_idle_seconds.into()),
         listen_everywhere: arguments.listen_everywhere,
         tls: credentials.map(Credentials::for_peers),
+        build: env!("DELTRIE_BUILD").parse().expect("the build script prints a build"),
+        upgrade: arguments.upgrade,
     }
 }
 

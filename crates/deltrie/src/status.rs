@@ -1,5 +1,6 @@
 //! `deltrie status`: what one node knows of its cluster.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use crate::output;
@@ -44,6 +45,13 @@ impl Display for Status {
             }
         }
         self.troubles.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        let mut builds = BTreeMap::<&str, Vec<&str>>::new();
+        for node in self.nodes.iter().filter(|node| !node.build.is_empty()) {
+            builds.entry(&node.build).or_default().push(&node.address);
+        }
+        for (build, nodes) in builds.iter().filter(|_| builds.len() > 1) {
+            writeln!(f, "Upgrading: build {build} runs on {}", nodes.join(", "))?;
+        }
         let upgraded = self.nodes.iter().filter(|node| node.version > self.version).count();
         if self.ready && upgraded > 0 {
             let nodes = self.nodes.len();

@@ -1,7 +1,8 @@
 //! Opens connections, and decides whom to talk to.
 //!
 //! No message passes until both ends have shown the same protocol and evaluator, a version that both can act as,
-//! clusters that don't differ, and, with TLS, a certificate that the other trusts. A node that has not yet
+//! the same build or an upgrade between theirs, clusters that don't differ,
+//! and, with TLS, a certificate that the other trusts. A node that has not yet
 //! learned its cluster may talk to anyone, since that is how it learns it. The node that answers must
 //! be the one that was dialled: otherwise it could vote, or keep a copy, under two names.
 
@@ -23,7 +24,7 @@ use crate::address::PEER_PORT_OFFSET;
 use crate::names::Names;
 use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
-use crate::{Address, Error};
+use crate::{Address, Build, Error, Upgrade};
 
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -77,6 +78,8 @@ pub(crate) struct Hello {
     /// Those that it can act as, less any that its cluster has left behind.
     pub versions: Versions,
     pub evaluator: u64,
+    pub build: Build,
+    pub upgrade: Option<Upgrade>,
 }
 
 /// Why the peer, which is a node and is trusted, can't be in one cluster with this one.
@@ -98,6 +101,12 @@ pub(crate) enum OtherBuild {
         "this node's build is too old: it has version {has}, and that node needs {needed}; install a newer release here"
     )]
     Newer { has: Version, needed: Version },
+    #[error(
+        "it runs build {theirs}, and this node build {ours}; run the same on both. To upgrade a node at a time, start \
+         each node of the new build with --upgrade {named} or DELTRIE_UPGRADE={named}",
+        named = Upgrade::between(*theirs, *ours)
+    )]
+    Unnamed { theirs: Build, ours: Build },
 }
 
 impl Hello {
@@ -108,6 +117,10 @@ impl Hello {
             Err(OtherBuild::Newer { has: self.versions.newest, needed: peer.versions.oldest })
         } else if peer.evaluator != self.evaluator {
             Err(OtherBuild::Evaluator)
+        } else if peer.build != self.build
+            && ![self.upgrade, peer.upgrade].contains(&Some(Upgrade::between(self.build, peer.build)))
+        {
+            Err(OtherBuild::Unnamed { theirs: peer.build, ours: self.build })
         } else {
             Ok(())
         }

@@ -20,6 +20,7 @@
 //! frames travel in the hops of a [`Shape`], and the node a [`Channel`] for batches bound for copies.
 
 mod address;
+mod build;
 mod connection;
 mod error;
 mod mesh;
@@ -33,6 +34,7 @@ mod survey;
 mod wire;
 
 pub use address::Address;
+pub use build::{Build, Evaluation, Upgrade};
 pub use connection::{ClusterId, Tls};
 pub use error::Error;
 pub use mesh::{Channel, Member, Mesh, Port};

@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
+use crate::build::{Build, Evaluation, Upgrade};
 use crate::connection::{self, ClusterId, Connection, Hello, OtherBuild, Purpose, Tls, clusters_differ};
 use crate::names::Names;
 use crate::outbox::Counters;
@@ -47,12 +48,15 @@ pub struct NetworkConfig {
     pub tls: Option<Tls>,
     /// Names how this node evaluates SQL. It talks only to nodes that give the same.
     pub evaluator: u64,
+    pub build: Build,
+    /// Lets it talk to one other build.
+    pub upgrade: Option<Upgrade>,
 }
 
 impl NetworkConfig {
     /// Listens only on `address`, without TLS.
     pub fn new(address: Address) -> Self {
-        Self { address, listen_everywhere: false, tls: None, evaluator: 0 }
+        Self { address, listen_everywhere: false, tls: None, evaluator: 0, build: Build::default(), upgrade: None }
     }
 
     /// Listens on a free port of the loopback interface.
@@ -88,6 +92,10 @@ struct Shared {
     address: Address,
     tls: Option<Tls>,
     evaluator: u64,
+    build: Build,
+    upgrade: Option<Upgrade>,
+    /// The other builds that this node or a peer has named together with this one.
+    partners: Mutex<BTreeSet<Build>>,
     runtime: Handle,
     /// Every open connection holds a receiver, and ends when its peer is no longer welcome.
     policy: watch::Sender<Policy>,
@@ -130,6 +138,9 @@ impl Network {
             address,
             tls: config.tls,
             evaluator: config.evaluator,
+            build: config.build,
+            upgrade: config.upgrade,
+            partners: Mutex::new(config.upgrade.and_then(|it| it.partner_of(config.build)).into_iter().collect()),
             runtime: Handle::current(),
             policy: watch::Sender::new(Policy {
                 version: Version::OLDEST,
@@ -175,8 +186,25 @@ impl Network {
         }
     }
 
+    /// This node's [`Evaluation`].
     pub fn evaluator(&self) -> u64 {
-        self.0.evaluator
+        Evaluation::of(self.0.evaluator, self.0.build, self.0.upgrade).0
+    }
+
+    pub fn build(&self) -> Build {
+        self.0.build
+    }
+
+    /// This build, and those that an operator has named for an upgrade from it or to it.
+    pub fn trusted_builds(&self) -> Vec<Build> {
+        self.0.partners.lock().iter().copied().chain([self.0.build]).collect()
+    }
+
+    /// Call it once `peer` has been let in.
+    fn note_build(&self, peer: &Hello) {
+        if peer.build != self.0.build {
+            self.0.partners.lock().insert(peer.build);
+        }
     }
 
     /// How long ago a node was last turned away for its build.
@@ -335,7 +363,8 @@ impl Network {
             return Err(Error::Unreachable { peer: peer.clone(), refused: false, reason: reason.to_owned() });
         }
         if peer != self.address() {
-            return connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref(), &self.0.names).await;
+            let dialled = connection::dial(peer, &self.hello(purpose), self.0.tls.as_ref(), &self.0.names).await;
+            return dialled.inspect(|connection| self.note_build(&connection.peer));
         }
         let [near, far] = connection::pipe(&self.hello(purpose));
         self.0.runtime.spawn(self.clone().receive(far));
@@ -372,7 +401,9 @@ impl Network {
             cluster: self.cluster(),
             purpose,
             versions,
-            evaluator: self.evaluator(),
+            evaluator: self.0.evaluator,
+            build: self.0.build,
+            upgrade: self.0.upgrade,
         }
     }
 
@@ -464,6 +495,7 @@ impl Network {
             }
             Ok(connection) => {
                 self.0.foreign_callers.lock().remove(&connection.peer.address);
+                self.note_build(&connection.peer);
                 self.receive(connection).await;
             }
             Err(error) => {

@@ -172,7 +172,7 @@ impl Service {
         }
         if request.get_ref().r#type == "backup" {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
-            backups::require_faithful(&self.frontend, &request.get_ref().body).await.map_err(status)?;
+            backups::require_current_command(&request.get_ref().body).map_err(status)?;
             return answers(backups::back_up(self.frontend.clone(), caller, &request.get_ref().body).map_err(status)?);
         }
         if request.get_ref().r#type == "prove definitions" {
@@ -204,7 +204,7 @@ impl Service {
         if request.get_ref().r#type == "dump producers" {
             self.caller(request.extensions(), Rights::Read)?;
             let _turn = self.numbers_turn.lock().await;
-            backups::require_faithful(&self.frontend, &request.get_ref().body).await.map_err(status)?;
+            backups::require_current_command(&request.get_ref().body).map_err(status)?;
             let numbers = numbers::dump(&self.frontend, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }

@@ -43,7 +43,7 @@ pub use deadline::{
     delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
 };
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
-pub use exchange::{Address, Tls};
+pub use exchange::{Address, Build, Tls, Upgrade};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
@@ -90,6 +90,8 @@ pub struct Config {
     pub listen_everywhere: bool,
     /// With which nodes prove to each other that they belong.
     pub tls: Option<Tls>,
+    pub build: Build,
+    pub upgrade: Option<Upgrade>,
 }
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.

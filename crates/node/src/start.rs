@@ -57,9 +57,11 @@ async fn assemble(config: Config) -> Result<Arc<Parts>> {
     .await
     .map_err(fatal)?;
     blame::start(&config.dir).map_err(fatal)?;
-    let Config { address, listen_everywhere, tls, .. } = config.clone();
+    let Config { address, listen_everywhere, tls, build, upgrade, .. } = config.clone();
     let evaluator = sql::evaluator_id();
-    let network = Network::bind(NetworkConfig { address, listen_everywhere, tls, evaluator }).await.map_err(fatal)?;
+    let network = Network::bind(NetworkConfig { address, listen_everywhere, tls, evaluator, build, upgrade })
+        .await
+        .map_err(fatal)?;
     let limit_bytes = config.memory_bytes.unwrap_or_else(system::available_bytes);
     let memory = Arc::new(Memory::new(limit_bytes).shared_by(config.workers.max(1)));
     let joining = control_config(&config, &memory, &folder, &store).map_err(fatal)?;

@@ -94,6 +94,8 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    /// As `deltrie --version` prints it.
+    pub build: String,
     /// The newest version that its build has.
     pub version: u32,
     /// Whether it answers, but is left out because it held ticks up. It does not count as up then.
@@ -244,6 +246,7 @@ impl Parts {
             machine: self.config.machine.clone(),
             up: true,
             draining: false,
+            build: self.config.build.to_string(),
             version: repr::Versions::of_this_build().newest.0,
             shed: false,
             measurements,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use backup::{Manifest, Proof, Report, Request, Unproved};
 use futures::Stream;
-use repr::{Parity, RelationId};
+use repr::{Parity, RelationId, Version};
 use serde::Deserialize;
 use sql::{Altered, Catalog, ConnectorObject, Error, Result, Rights, SealingKey, User};
 
@@ -39,25 +39,22 @@ pub struct Original {
 /// What the command that takes a backup or a dump says of itself.
 #[derive(Deserialize)]
 pub struct Saver {
-    /// Whether it writes the cluster's version into its manifest. One without is taken to be of the first.
-    #[serde(default)]
-    keeps_version: bool,
+    /// The newest that its build has. Earlier releases don't say.
+    version: Option<Version>,
+}
+
+impl Saver {
+    /// The command writes the manifest, and one of an earlier release would leave out what it does not know.
+    pub fn require_current(&self) -> Result<()> {
+        match self.version >= Some(Version::OLDEST) {
+            true => Ok(()),
+            false => Err(Error::unsupported("a backup or a dump with the command of an earlier release")
+                .with_hint("It would be incomplete. Use the nodes' own release.")),
+        }
+    }
 }
 
 impl Frontend {
-    /// Fails if what `saver` writes would be restored with another meaning.
-    pub async fn require_faithful(&self, saver: Saver) -> Result<()> {
-        if saver.keeps_version {
-            return Ok(());
-        }
-        let catalog = self.node.catalog().await?;
-        let unlike = host::spawn_blocking(move || catalog.table_unlike_first_version().map(str::to_owned));
-        let Some(table) = unlike.await.map_err(Error::internal)? else { return Ok(()) };
-        let what = format!("saving table \"{table}\" with the command of an earlier release");
-        Err(Error::unsupported(what)
-            .with_hint("It would be restored with another meaning. Use the nodes' own release."))
-    }
-
     /// Makes one attempt at a backup.
     pub fn back_up(self: Arc<Self>, caller: Caller, request: Request) -> impl Stream<Item = Result<Report>> {
         async_stream::try_stream! {

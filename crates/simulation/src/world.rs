@@ -164,6 +164,8 @@ impl World {
             producer_idle_time: Duration::from_secs(7 * 24 * 3600),
             listen_everywhere: false,
             tls: None,
+            build: node::Build::default(),
+            upgrade: None,
         };
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");

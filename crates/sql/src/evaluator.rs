@@ -11,8 +11,6 @@ use crate::zone_data_version;
 const LIBRARIES: &str = "arrow arrow-arith arrow-cast arrow-ord arrow-string base64 chrono datafusion \
     datafusion-functions datafusion-physical-expr jiff lexical-core libm num-bigint regex regex-automata regex-syntax \
     ryu serde_json sqlparser unicode-segmentation uuid";
-/// The digest of their versions in the last release, which did not count them.
-const RELEASED_LIBRARIES: u64 = 0xac52_af8e_3a63_3b90;
 static OWN_LIBRARIES: LazyLock<u64> = LazyLock::new(libraries);
 
 /// Nodes connect only if they have the same, and no subscriber resumes across a change of it.
@@ -20,11 +18,12 @@ pub fn evaluator_id() -> u64 {
     xxh3_64(format!("{} {}", saved_views_id(), zone_data_version()).as_bytes())
 }
 
-/// A build uses the views that another has saved if they have the same. The time zone data is left out, since it is
+/// A build uses the views that the other of an upgrade has saved only if they have the same.
+/// The time zone data is left out, since it is
 /// part of the names of just those arrangements that depend on it.
 pub fn saved_views_id() -> u64 {
     let (major, minor, update) = char::UNICODE_VERSION;
-    xxh3_64(format!("{} {major}.{minor}.{update}", repr::PROTOCOL).as_bytes()) ^ *OWN_LIBRARIES ^ RELEASED_LIBRARIES
+    xxh3_64(format!("{} {major}.{minor}.{update}", repr::PROTOCOL).as_bytes()) ^ *OWN_LIBRARIES
 }
 
 fn libraries() -> u64 {
@@ -33,13 +32,4 @@ fn libraries() -> u64 {
     let versions = packages.filter_map(|package| package.split('"').nth(1).zip(package.split('"').nth(3)));
     let evaluating = versions.filter(|(name, _)| LIBRARIES.split(' ').any(|library| library == *name));
     xxh3_64(String::from_iter(evaluating.map(|(name, version)| format!("{name} {version}\n"))).as_bytes())
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn the_libraries_that_evaluate_are_those_of_the_last_release() {
-        let cost = "with others, an upgrade stops all nodes and computes every view again";
-        assert_eq!(super::libraries(), super::RELEASED_LIBRARIES, "{cost}");
-    }
 }

@@ -46,8 +46,8 @@ pub async fn run(Arguments { location, follows, verify: _, remote }: Arguments) 
     let location = Location::create(&address).await?;
     // Whatever is there by now is older than this backup.
     let latest = Manifest::latest(&location).await?;
-    let mut request = serde_json::to_value(Request { address: address.clone(), verify: true })?;
-    request["keeps_version"] = true.into();
+    let mut request = serde_json::to_value(Request { address: address.clone() })?;
+    request["version"] = repr::Version::NEWEST.0.into();
     let request = request.to_string();
     let bar = progress_bar("{wide_bar} {bytes} of {total_bytes}, {msg}  {elapsed}");
     let mut sent_bytes = 0;

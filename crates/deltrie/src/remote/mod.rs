@@ -100,6 +100,8 @@ pub struct NodeStatus {
     pub up: bool,
     pub draining: bool,
     #[serde(default)]
+    pub build: String,
+    #[serde(default)]
     pub version: u32,
     #[serde(default)]
     pub shed: bool,

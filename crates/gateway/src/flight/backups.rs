@@ -11,8 +11,8 @@ use sql::Result;
 
 use super::from_json;
 
-pub async fn require_faithful(frontend: &Frontend, body: &[u8]) -> Result<()> {
-    frontend.require_faithful(from_json("the action's body", body)?).await
+pub fn require_current_command(body: &[u8]) -> Result<()> {
+    from_json::<session::backups::Saver>("the action's body", body)?.require_current()
 }
 
 pub fn back_up(

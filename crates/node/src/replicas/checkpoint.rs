@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use control::{Checkpoints, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
+use exchange::Build;
 use futures::future::join_all;
 use repr::{ArrangementId, HashRange, Time};
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT, WrittenSection};
@@ -44,24 +45,25 @@ pub struct Held {
 }
 
 /// See [`sql::saved_views_id`].
-fn saved_views_id() -> u64 {
-    host::simulator().map_or_else(sql::saved_views_id, host::Simulator::saved_views_id)
+fn saved_views_id(build: Build) -> u64 {
+    host::simulator().map_or_else(sql::saved_views_id, host::Simulator::saved_views_id) ^ build.0
 }
 
 fn random() -> u64 {
     RandomState::new().hash_one(())
 }
 
-/// The views of a snapshot, or none if a build that this can't be mixed with computed them.
-pub(super) fn views_of(snapshot: &Snapshot) -> SavedViews {
+/// The views of a snapshot, or none unless one of the `builds` computed them.
+pub(super) fn views_of(snapshot: &Snapshot, builds: &[Build]) -> SavedViews {
     match postcard::take_from_bytes::<u64>(&snapshot.description().views) {
-        Ok((build, views)) if build == saved_views_id() => postcard::from_bytes(views).unwrap_or_default(),
+        Ok((_, views)) if !is_of_another_build(snapshot, builds) => postcard::from_bytes(views).unwrap_or_default(),
         _ => SavedViews::default(),
     }
 }
 
-pub(super) fn is_of_another_build(snapshot: &Snapshot) -> bool {
-    postcard::take_from_bytes::<u64>(&snapshot.description().views).is_ok_and(|(build, _)| build != saved_views_id())
+pub(super) fn is_of_another_build(snapshot: &Snapshot, builds: &[Build]) -> bool {
+    let id = postcard::take_from_bytes::<u64>(&snapshot.description().views);
+    id.is_ok_and(|(id, _)| builds.iter().all(|build| saved_views_id(*build) != id))
 }
 
 /// Whether some worker's shards call for a checkpoint, `age` after the last.
@@ -184,7 +186,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
     if is_tables_only {
         image.drop_views();
     }
-    let store = core.store.clone();
+    let (store, build) = (core.store.clone(), core.network.build());
     let begin = move || {
         let chain = store.chain(range);
         let shard = weigh(&image, range, &chain, saved);
@@ -198,11 +200,12 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
             let frees_room = is_base && bytes < net_size.replaced_bytes && usage.fits_replacement(bytes);
             ensure!(frees_room || usage.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
         }
-        let parent_views = parent.map(views_of);
+        // Trust in another build ends with the upgrade, so no view may rest on what that one saved.
+        let parent_views = parent.map(|parent| views_of(parent, &[build]));
         let SnapshotPlan { since, views, batches } =
             image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));
         let parent = parent.map(|parent| (parent.description().id, saved));
-        let description = describe(range, parent, target, since, &views)?;
+        let description = describe(build, range, parent, target, since, &views)?;
         let id = description.id;
         let writer = store.begin_snapshot(description)?;
         Ok(Saving { id, is_base, net_size, replicas, writer, pager: Pager::new(batches) })
@@ -227,13 +230,14 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
 
 /// Of a new snapshot, whose views this program has computed.
 pub(super) fn describe(
+    build: Build,
     range: HashRange,
     parent: Option<(SnapshotId, Time)>,
     through: Time,
     since: BTreeMap<u64, Time>,
     views: &SavedViews,
 ) -> Result<Description> {
-    let views = postcard::to_stdvec(&(saved_views_id(), views))?.into();
+    let views = postcard::to_stdvec(&(saved_views_id(build), views))?.into();
     Ok(Description { id: SnapshotId(random()), range, parent, through, since, views })
 }
 

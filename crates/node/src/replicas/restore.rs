@@ -125,7 +125,7 @@ async fn open(
     if through < saved {
         tracing::info!(%range, %through, %saved, "a shard's snapshots here do not reach the last checkpoint");
     }
-    if is_of_another_build(chain.last()?) {
+    if is_of_another_build(chain.last()?, &core.network.trusted_builds()) {
         tracing::info!(%range, "a shard's views were saved by another build, and are not used");
     }
     let stays_cold = chain.iter().map(Snapshot::size_bytes).sum::<u64>() > room_bytes;
@@ -180,7 +180,8 @@ fn unread(core: &Arc<Replication>, snapshot: &Snapshot, stays_cold: bool) -> Sto
     };
     let store::Description { through, since, .. } = snapshot.description();
     let batches = snapshot.batches().map(batch).collect();
-    StoredSnapshot { through: *through, since: since.clone(), views: views_of(snapshot), batches }
+    let views = views_of(snapshot, &core.network.trusted_builds());
+    StoredSnapshot { through: *through, since: since.clone(), views, batches }
 }
 
 struct UnreadChunk {

@@ -128,7 +128,11 @@ pub fn serve(core: &Arc<Replication>) {
 }
 
 fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
-    core.store.chain(range).last().map(views_of).unwrap_or_default()
+    core.store
+        .chain(range)
+        .last()
+        .map(|snapshot| views_of(snapshot, &core.network.trusted_builds()))
+        .unwrap_or_default()
 }
 
 /// A node that has no room for more gives none, and is then sent nothing.

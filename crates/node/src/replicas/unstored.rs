@@ -57,7 +57,7 @@ pub async fn fetch(core: &Replication, topology: &Topology, shard: &Shard, targe
     while let Some(item) = items.next().await {
         writer = match (item?.map_err(|why| anyhow!(why))?, writer) {
             (Item::Begin { since }, None) => {
-                let description = describe(range, None, target, since, &SavedViews::default())?;
+                let description = describe(core.network.build(), range, None, target, since, &SavedViews::default())?;
                 let store = core.store.clone();
                 Some(blocking(move || store.begin_snapshot(description)).await?)
             }

@@ -81,7 +81,7 @@ pub fn serve(core: &Arc<Replication>) {
 }
 
 fn upload(core: Arc<Replication>, upload: Upload) -> BoxStream<'static, Result<Uploaded>> {
-    let Upload { request: backup::Request { address, .. }, checkpoint, tables, shards } = upload;
+    let Upload { request: backup::Request { address }, checkpoint, tables, shards } = upload;
     let items = async_stream::try_stream! {
         let saved = core.until(|progress| progress.checkpoints.saved >= checkpoint);
         timeout(TIMEOUT, saved).await.map_err(|_| unavailable("a node has not heard of the backup's checkpoint"))?;

@@ -69,7 +69,6 @@ mod tests {
         let latest = backup(None, 1);
         assert!(require(&backup(Some("one"), 1), &latest, None).is_ok());
         assert!(require(&backup(Some("other"), 2), &latest, None).is_err());
-        // A node of the last release builds on any cluster's pieces.
         assert!(require(&backup(None, 1), &latest, None).is_err());
     }
 }

@@ -79,18 +79,6 @@ impl Catalog {
         Ok(bound.outdated_parts)
     }
 
-    /// The name of a table that would mean something else if its statement were taken for one of the first version.
-    pub fn table_unlike_first_version(&self) -> Option<&str> {
-        let unpinned = self.definitions.values().filter(|it| it.is_visible() && it.pin.is_none());
-        unpinned.filter(|_| self.version() > Version::FIRST).find_map(|definition| {
-            let table = self.by_id(definition.id)?;
-            let Form::Table(form) = &table.form else { return None };
-            let binder = Binder::for_planning(self, table, None);
-            let outdated = self.parts_outdated_in(Version::FIRST, binder, definition, form).ok()?;
-            (!outdated.is_empty()).then_some(table.name.as_str())
-        })
-    }
-
     /// The statement `sql` of a table that was saved in `version`, such that it means the same here.
     pub fn with_rules_of(&self, version: Version, sql: &str, edition: i16) -> String {
         let needs_pin = || {

@@ -1,0 +1,79 @@
+"""Another build is trusted only once an operator has named it: in a cluster, with saved views, and by subscribers."""
+
+import re
+
+import pytest
+from harness import BINARY, Subscriber, builds, deltrie, eventually, expect_status
+
+DAY = "SELECT to_char(DATE '2024-03-06', 'Day')"
+
+
+@pytest.fixture(scope="module")
+def other(tmp_path_factory):
+    path = builds.of_other_source(tmp_path_factory.mktemp("build") / "deltrie", (b"Wednesday", b"Wodensday"))
+    yield path
+    path.unlink()
+
+
+def refusal(node):
+    return eventually(lambda: "--upgrade" in (why := node.status()["waiting"] or "") and why, what="the refusal")
+
+
+def test_a_build_that_spells_a_day_otherwise_is_not_let_in_until_it_is_named(start_cluster, other):
+    cluster = start_cluster(workers=1)
+    node, odd = cluster[0], cluster[2]
+    odd.binary = other
+    odd.restart()
+    why = refusal(odd)
+    [named] = re.findall(r"--upgrade (\S+)", why)
+    assert set(named.split(",")) == {builds.name_of(BINARY), builds.name_of(other)}
+    assert why in deltrie("status", "--at", odd.address).stdout
+    eventually(lambda: f"--upgrade {named}" in odd.log())
+    eventually(lambda: node.sql("CREATE TABLE IF NOT EXISTS t (n INT)") is None)
+    assert not odd.status()["ready"]
+    assert [each.sql(DAY) for each in cluster.nodes[:2]] == [[("Wednesday",)]] * 2
+
+    flags = odd.flags
+    for one_of_them in named.split(","):
+        odd.flags = [*flags, "--upgrade", f"{one_of_them},{'0' * 16}"]
+        odd.restart()
+        assert named in refusal(odd)
+
+    odd.flags = [*flags, "--upgrade", named]
+    odd.restart()
+    cluster.wait_settled()
+    said = deltrie("status", "--at", node.address).stdout
+    assert f"Upgrading: build {builds.name_of(other)} runs on {odd.address}\n" in said
+
+
+def test_a_new_cluster_is_not_upgrading(start_cluster):
+    assert "Upgrading" not in deltrie("status", "--at", start_cluster(workers=1)[0].address).stdout
+
+
+@pytest.mark.parametrize("value", ["yes", "0123456789abcdef", "0123456789abcdef,0123"])
+def test_an_upgrade_names_two_whole_builds(tmp_path, value):
+    refused = deltrie("node", "--dir", tmp_path, "--seeds", "127.0.0.1:1", "--upgrade", value)
+    assert refused.returncode == 2 and "deltrie --version" in refused.stderr
+
+
+def test_all_nodes_start_on_another_build_unnamed_and_keep_no_result_of_the_last(start_cluster, other):
+    cluster = start_cluster(nodes=2, workers=1)
+    node, query = cluster[0], "SELECT * FROM names"
+    node.sql("""CREATE TABLE days (day DATE); INSERT INTO days VALUES ('2024-03-06');
+        CREATE MATERIALIZED VIEW names WITH (retain = '1 hour') AS SELECT to_char(day, 'Day') FROM days""")
+    with Subscriber(node, query) as before:
+        before.next()
+    assert dict(before.contents) == {("Wednesday",): 1}
+    # A node that joins needs a checkpoint.
+    cluster.add_node()
+    cluster.wait_settled()
+    eventually(lambda: node.status()["checkpoint"] >= before.time, what="a checkpoint")
+    for each in cluster.nodes:
+        each.binary = other
+    cluster.restart_all()
+    assert node.sql(query) == [("Wodensday",)]
+    assert "saved by another build" in cluster.logs(1000)
+    with expect_status("OUT_OF_RANGE", "evaluate"), Subscriber(node, query, after=before.time) as resumed:
+        resumed.next()
+    node.sql("DELETE FROM days")
+    assert node.sql(query) == node.sql("SELECT * FROM negative_rows('names')") == []
