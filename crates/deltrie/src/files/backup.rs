@@ -42,6 +42,8 @@ pub async fn run(Arguments { location, follows, verify: _, remote }: Arguments) 
     let address = address(&location)?;
     let mut client = remote.cluster().await?.client(0);
     restore::require_administer(&mut client).await?;
+    let is_current = remote.version().await? >= repr::Version::OLDEST;
+    anyhow::ensure!(is_current, "the cluster runs an earlier release; back it up with that release's deltrie");
     require_none_under_way(&mut client).await?;
     let location = Location::create(&address).await?;
     // Whatever is there by now is older than this backup.
