@@ -21,7 +21,8 @@ This release has version 3, which makes earlier ones refuse its backups and dump
 | **Commit the usual raise before the first use** | `Node::catalog` and every change do it. It asks no node, since the handshake admits only builds that have the version. Pinning is the code that rolling upgrades use. |
 
 A view that the raise pins is computed twice: by the old rules, and then as its successor. A `DROP` that lets a recovery finish can't wait for a tick, and goes first.
-A new cluster starts at version 3, so it never says `Upgrading`.
+A new cluster starts at version 3, so it never says `Upgrading`. We also deleted the step that raises an unused cluster for its first client,
+and had to put it back: a later build founds a cluster at its oldest version, and the fault test's restore of a newer backup was refused.
 
 ## How later upgrades stay tested
 

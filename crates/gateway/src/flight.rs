@@ -103,6 +103,7 @@ async fn admit(
     let admitted = frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await;
     match admitted.and_then(|caller| request.headers().iter().try_for_each(check).map(|()| caller)) {
         Ok(caller) => {
+            session::upgrade::settle_new_cluster(&frontend.node).await;
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await
         }

@@ -57,14 +57,22 @@ pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
     }
 }
 
+/// A cluster is founded at the oldest version. This keeps its first clients from seeing that, by not waiting for the next review.
+pub async fn settle_new_cluster(node: &Node) {
+    if node.known_catalog().is_unused() {
+        _ = Box::pin(raise_version(node)).await;
+    }
+}
+
 /// A node that is away may still have an old build, so it must first return or be drained.
 async fn raise_version(node: &Node) -> Result<()> {
     let newest = Versions::of_this_build().newest;
-    if node.known_catalog().version() == newest || node.catalog().await?.version() == newest {
+    // To ask for the catalog raises the version to the oldest that all nodes must have.
+    if node.known_catalog().version() == newest || !node.is_ready() || node.catalog().await?.version() == newest {
         return Ok(());
     }
     let members = node.peers();
-    if !node.evicted().is_empty() || !node.is_ready() {
+    if !node.evicted().is_empty() {
         return Ok(());
     }
     // A missing answer is the least.

@@ -56,6 +56,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     }
     wire.put(BackendKeyData::new(key.id, SecretKey::I32(key.secret)));
     session::upgrade::wait_for_review(&port.frontend.node).await;
+    session::upgrade::settle_new_cluster(&port.frontend.node).await;
     let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings, &key, interrupt);
     if let Err(mut error) = connection.run().await {
         if connection.wire.guest().is_terminated() {
