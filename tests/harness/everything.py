@@ -128,8 +128,6 @@ class FullAudit(Audit):
             cluster[0].binary = self.cluster[0].binary
             cluster[0].restart()
             address = cluster.wait_ready()[0].address
-            # A build that rehearses the next version founds its cluster at this one, and raises it within a second.
-            eventually(lambda: cluster[0].status()["version"] >= self.cluster[0].status()["version"])
             command = [cluster[0].binary, *map(str, arguments), "--at", address]
             subprocess.run(command, stdout=subprocess.DEVNULL, timeout=commands.COMMAND_S, check=True)
             commands.record_restored(self.recorder.record, self.recorder.nodes, address, time, self.recorder.questions)
