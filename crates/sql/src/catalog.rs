@@ -217,11 +217,6 @@ impl Catalog {
         self.edition
     }
 
-    /// Whether no relation or other object has ever been created in it.
-    pub fn is_unused(&self) -> bool {
-        self.next_id == RelationId::FIRST
-    }
-
     /// The rules under which a relation was defined.
     pub fn edition_of(&self, id: RelationId) -> Option<Edition> {
         self.definitions.get(&id).map(|definition| definition.edition)

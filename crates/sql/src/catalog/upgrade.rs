@@ -52,6 +52,11 @@ impl Catalog {
         self.pin.unwrap_or_else(|| self.version())
     }
 
+    /// Whether no relation or other object has ever been created in it.
+    pub fn is_unused(&self) -> bool {
+        self.next_id == RelationId::FIRST
+    }
+
     /// Every node must have `version`.
     pub fn raise_version(&self, version: Version) -> Altered {
         let former = self.version();
