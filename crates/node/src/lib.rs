@@ -44,7 +44,7 @@ pub use deadline::{
     delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
 };
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
-pub use exchange::{Address, Tls};
+pub use exchange::{Address, Build, Tls, Upgrade};
 pub use history::waits::{Awaited, Wait};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
@@ -92,6 +92,8 @@ pub struct Config {
     pub listen_everywhere: bool,
     /// With which nodes prove to each other that they belong.
     pub tls: Option<Tls>,
+    pub build: Build,
+    pub upgrade: Option<Upgrade>,
 }
 
 /// A handle on the node. Clones share it, and the node runs as long as its process.
@@ -493,9 +495,9 @@ impl Node {
         self.0.is_ready()
     }
 
-    /// Whether the copies that went with its last process have been made up for. Until then no other node should be removed.
+    /// Whether the copies that went with its absence have been made up for. Until then no other node should be removed.
     pub fn has_healed(&self) -> bool {
-        self.0.has_healed.load(std::sync::atomic::Ordering::Relaxed)
+        healing::has_healed(&self.0)
     }
 
     /// For the parts above this one that speak to their like on other nodes.
