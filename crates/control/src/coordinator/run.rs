@@ -256,7 +256,10 @@ impl Run {
         let Vote { cost, last_reopened, .. } = self.tally.vote;
         let mut path = self.paths.remove(&time).unwrap_or_default();
         self.paths.retain(|voted, _| *voted > time);
-        path.extend_to(now - *opened.last()?, Wait { cause: Cause::Commit, node: self.own_node(), peer: None });
+        path.extend_to(
+            now - opened[opened.len() - 1],
+            Wait { cause: Cause::Commit, node: self.own_node(), peer: None },
+        );
         self.feed.commit = Some(Commit {
             time,
             since,
