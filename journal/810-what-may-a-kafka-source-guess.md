@@ -21,7 +21,7 @@ Three known issues, and four cases that a model found from outside, had one caus
 declare what their messages already say. So the first message that needs a declaration stops the source. Saved sources then need no rule of their own, and `ALTER SOURCE ... SET` and `RESUME` keep their rows and views.
 The cost is that the stop may come long after the source was made.
 
-**`on_error = 'skip'` does not cover it.** A missing declaration rejects all messages alike, so a saved source that skips would have dropped its whole topic after the upgrade. A count in a plain JSON column of times is the exception: there times are text, so it is an ordinary bad message.
+**`on_error = 'skip'` does not cover it.** A missing declaration rejects all messages alike, so a saved source that skips would have dropped its whole topic after the upgrade. A count in a plain JSON column of times is the exception: there times are text, so it is an ordinary bad message. [That exception was wrong](910-what-did-real-debezium-show-of-the-declarations.md), and is gone.
 
 **Units.** We could have chosen by the event's `source.connector`. That is a larger table of the same guess, and `time.precision.mode` changes it unseen. The error lists the choices, and suggests none, since a suggestion would be pasted.
 

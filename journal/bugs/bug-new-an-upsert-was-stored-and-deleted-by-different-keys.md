@@ -11,3 +11,5 @@
 **Test:** `test_a_message_whose_key_is_not_its_rows_stops_the_source` in `tests/connectors/test_kafka_declarations.py`, and the five after it.
 
 **Cost:** Such sources need `message_key` or `partitions` to go on.
+
+**Independent check:** A model tried keys of eight columns from Debezium, keys of four in Avro, and a topic that grew under load while three nodes ran, were paused, or lost one. All held. [The record](../910-what-did-real-debezium-show-of-the-declarations.md) has the rest.

@@ -11,3 +11,5 @@
 **Test:** `test_a_message_that_gives_no_column_stops_the_source` in `tests/connectors/test_kafka_declarations.py`, and the two after it.
 
 **Cost:** `{}` is rejected too, unless every column that it could fill has a default.
+
+**Independent check:** A model fed it Debezium's rows with the envelope taken off. Their marks held, but [two forms of deletion did not](bug-new-a-null-value-did-not-delete-its-row.md). [The record](../910-what-did-real-debezium-show-of-the-declarations.md) has the rest.

@@ -31,3 +31,5 @@ Two other limits are in the message itself. Debezium's default turns an interval
 **Test:** `test_an_updates_null_is_stored_only_if_debezium_has_a_placeholder_for_that_array` in `tests/connectors/test_kafka_declarations.py`.
 
 **Cost:** A source whose arrays have no placeholder needs `replica_identity` or `short_arrays`, once an update has a NULL in one.
+
+**Independent check:** A model tried long arrays that are `NOT NULL`, at which Debezium itself fails, and that have a default, for which it still sends NULL. [The record](../910-what-did-real-debezium-show-of-the-declarations.md) has the rest.

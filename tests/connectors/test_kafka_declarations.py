@@ -82,6 +82,52 @@ def test_one_error_names_all_that_is_to_be_declared_and_keeps_what_is(read):
             read(columns, [], encodings=wrong)
 
 
+@pytest.mark.parametrize(
+    ("envelope", "kind", "sent", "word", "stored"),
+    [
+        ("upsert", "TIMESTAMP", 1_700_000_000_123, "milliseconds", "2023-11-14 22:13:20.123"),
+        ("upsert", "DATE", 20240229, "text", "2024-02-29"),
+        ("upsert", "DECIMAL(9, 2)", "BNI=", "scale(2)", "12.34"),
+        ("upsert", "BYTEA", "AP8=", "base64", "\\x00ff"),
+        ("upsert", "BYTEA", "abcd", "text", "\\x61626364"),
+        ("debezium", "FLOAT8", "BNI=", "scale(2)", "12.34"),
+        ("debezium", "BIGINT", "BNI=", "scale(0)", "1234"),
+    ],
+)
+def test_no_message_is_skipped_or_misread_for_want_of_an_encoding(node, read, envelope, kind, sent, word, stored):
+    message = {"id": 1, "v": sent} if envelope == "upsert" else event("c", after={"id": 1, "v": sent})
+    assert "SET (encodings = 'v " in read(f"id INT PRIMARY KEY, v {kind}", [message], envelope=envelope, on_error="skip")
+    node.sql(f"ALTER SOURCE s SET (encodings = 'v {word}'); ALTER SOURCE s RESUME")
+    assert error_before(node, "0:1") is None
+    assert node.sql("SELECT v::TEXT FROM s") == [(stored,)]
+
+
+def test_a_count_in_a_column_of_text_is_skipped_and_what_says_enough_is_read(node, read):
+    messages = [{"at": 1_700_000_000}, {"price": {"scale": 1, "value": "BNI="}, "doc": "[1]"}, {"price": "1234"}]
+    columns = "at TIMESTAMP, price NUMERIC, doc JSONB"
+    assert read(columns, messages, on_error="skip", encodings="at text, doc text") is None
+    assert node.sql("SELECT price::TEXT, doc FROM s ORDER BY s.price") == [("123.4", [1]), ("1234", None)]
+
+
+def test_any_column_can_be_named_in_the_statement_that_an_error_has(node, read):
+    names = ["a,b", 'q"r', "it's", " x ", "Day", "order"]
+    columns = ", ".join('"{}" DATE'.format(name.replace('"', '""')) for name in names)
+    message = event("c", after={"id": 1} | dict.fromkeys(names, 1))
+    error = read(f"id INT PRIMARY KEY, {columns}", [message], envelope="debezium")
+    node.sql(re.search(r"ALTER SOURCE .*?'\)", error)[0].replace("|milliseconds", "") + "; ALTER SOURCE s RESUME")
+    assert error_before(node, "0:1") is None
+    assert [str(it) for it in node.sql("SELECT * FROM s")[0]] == ["1"] + ["1970-01-02"] * len(names)
+
+
+@pytest.mark.parametrize("at", [1_700_000_000_123_456_789, "2023-11-14T22:13:20.123456789Z"])
+def test_nanoseconds_are_rounded_only_if_that_is_asked_for(node, read, at):
+    columns, messages = "at TIMESTAMPTZ, opens TIME", [{"at": at, "opens": 1_000_000_600}]
+    encodings = "at nanoseconds, opens nanoseconds"
+    assert "rounded to microseconds" in read(columns, messages, encodings=encodings)
+    assert read(columns, messages, encodings=encodings, round="true") is None
+    assert node.sql("SELECT at::TEXT, opens::TEXT FROM s") == [("2023-11-14 22:13:20.123457+00", "00:00:01.000001")]
+
+
 @pytest.mark.parametrize("format", ["json", "avro"])
 def test_a_count_needs_its_unit_without_the_envelope_too(node, read, registry, format):
     message, options = {"took": 123_456}, {}
@@ -309,6 +355,14 @@ def test_connects_wrapper_may_hold_a_deletion_and_a_table_may_take_its_payload_w
     assert node.sql("SELECT * FROM s") == [(2, 2)]
     assert read("payload JSONB", [wrapped({"n": 1}, n="int32"), wrapped({"payload": 2}, payload="int32")]) is None
     assert node.sql("SELECT payload::TEXT FROM s ORDER BY 1") == [("2",), ('{"n": 1}',)]
+
+
+@pytest.mark.parametrize("deletion", ["null", wrapped(None, payload="string"), {"schema": None, "payload": None}])
+def test_a_null_value_deletes_its_row_even_if_a_column_is_called_payload(node, read, deletion):
+    """Debezium sends the first two, without and with schemas, once its envelope has been taken off."""
+    messages = [("1", {"id": 1, "payload": "a"}), ("2", {"payload": None}), ("1", deletion)]
+    assert read("id INT PRIMARY KEY, payload TEXT", messages, envelope="upsert") is None
+    assert node.sql("SELECT * FROM s") == [(2, None)]
 
 
 def test_json_is_read_in_a_registrys_framing_and_avro_is_named(node, read, registry):

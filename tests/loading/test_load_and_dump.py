@@ -296,6 +296,14 @@ def test_nanoseconds_are_loaded_only_if_they_are_whole_microseconds(cluster, tmp
     assert found == [("1969-12-31 23:59:59.999999",), ("1970-01-01 00:00:00.000001",), (None,)]
 
 
+@pytest.mark.parametrize("zone", [None, "UTC", "Europe/Paris"])
+def test_nanoseconds_are_rounded_if_that_is_asked_for(cluster, tmp_path, zone):
+    pyarrow.parquet.write_table(pa.table({"at": pa.array([1600], pa.timestamp("ns", zone))}), tmp_path / "a.parquet")
+    cluster[0].sql("CREATE TABLE t (at TIMESTAMPTZ)")
+    run(cluster[0], "load", tmp_path / "a.parquet", "--table", "t", "--round")
+    assert cluster[0].sql("SELECT at::text FROM t") == [("1970-01-01 00:00:00.000002+00",)]
+
+
 def test_a_parquet_interval_is_refused_and_not_stripped_of_its_months(cluster, tmp_path):
     cluster[0].sql("CREATE TABLE t (term INTERVAL)")
     duckdb.sql(f"COPY (SELECT '1 year 3 days'::interval AS term) TO '{tmp_path}/t.parquet'")

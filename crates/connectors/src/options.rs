@@ -53,6 +53,11 @@ impl Options {
         Ok(self.one_of(name, &["true", "false"])? == Some("true"))
     }
 
+    pub fn number<T: std::str::FromStr>(&self, name: &str) -> Result<Option<T>> {
+        let parsed = self.get(name).map(str::parse).transpose();
+        parsed.map_err(|_| invalid(format!("the option {name} must be a whole number")))
+    }
+
     pub fn one_of<'a>(&self, name: &str, allowed: &[&'a str]) -> Result<Option<&'a str>> {
         let known = |value: &str| {
             let found = allowed.iter().copied().find(|allowed| allowed.eq_ignore_ascii_case(value));

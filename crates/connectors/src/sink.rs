@@ -137,7 +137,7 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
     }
 }
 
-/// Gives a sink of an earlier release the `notes` that a new one gets when it is created.
+/// Gives a sink or a source of an earlier release the `notes` that a new one gets when it is created.
 pub(crate) async fn note_if_missing(task: &Task, mut notes: Vec<(String, String)>) -> Result<()> {
     notes.retain(|(name, _)| !task.connector.notes.contains_key(name));
     let add = |_: &mut _, sink: &mut sql::Connector| {

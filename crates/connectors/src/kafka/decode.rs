@@ -26,7 +26,7 @@ use self::connect::Layouts;
 pub use self::debezium::TrueNulls;
 pub use self::encodings::Encodings;
 use self::rows::{Cell, Row, Rows};
-use self::spelling::{Spelling, hex};
+use self::spelling::{Spelling, Unit, hex};
 use super::Envelope;
 use super::messages::{Message, Messages};
 use crate::format::csv::{Dialect, Record, value};
@@ -199,8 +199,12 @@ impl Decoder {
             (None, Some(_)) => return Err("it starts with a zero, as messages for format = 'avro' do".into()),
             (_, None) => utf8(part)?,
         };
-        let wrapped = (self.rules.syntax == Syntax::Json).then(|| connect::unwrapped(text, role, &mut self.columns));
-        let (text, schema) = wrapped.flatten().unwrap_or((Some(text), None));
+        let (text, schema) = match self.rules.syntax {
+            // Connect writes a deletion so, if it has a schema and is told to leave that out.
+            Syntax::Json if role != Role::Key && text.trim() == "null" => (None, None),
+            Syntax::Json => connect::unwrapped(text, role, &mut self.columns).unwrap_or((Some(text), None)),
+            Syntax::Csv { .. } => (Some(text), None),
+        };
         Ok(text.map(|text| (text.into(), schema)))
     }
 
@@ -227,7 +231,7 @@ impl Decoder {
         let (diff, former_key) = match (&value, envelope, syntax) {
             (None, Envelope::None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
             // Debezium follows each deletion with a tombstone, which matters only once compaction has removed the deletion.
-            (None, Envelope::Debezium, _) if !checks_keys || message.key.is_none() => return Ok(()),
+            (None, Envelope::Debezium, _) if !checks_keys || key == Ok(None) => return Ok(()),
             (None, ..) if !checks_keys => return Err("it deletes by its key, which is not the primary key".into()),
             (None, ..) => (-1, None),
             (Some((text, _)), _, Syntax::Csv { delimiter }) => {
@@ -358,8 +362,7 @@ impl Metadata {
             Self::Offset => Some(message.offset.to_string().into()),
             Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
             Self::Time => {
-                let suffix = if zone.is_utc() { "" } else { "+00" };
-                message.time_ms.map(|ms| (spelling::timestamp(ms.saturating_mul(1000)) + suffix).into())
+                message.time_ms.map(|ms| Unit::Millis.timestamp(ms, zone.is_utc())).transpose()?.map(Cow::Owned)
             }
         })
     }

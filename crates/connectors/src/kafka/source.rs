@@ -19,8 +19,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use rdkafka::Offset;
-use sql::{Catalog, Connector, Error, Relation, Result, SqlState};
+use sql::{Catalog, Error, Relation, Result, SqlState};
 
+use self::check::FIRST_PARTITIONS;
 pub use self::check::check;
 use self::compaction::is_older;
 use self::order::Order;
@@ -125,7 +126,7 @@ impl<'a> Source<'a> {
         let ask = move |it: &mut Arc<Inquiry>| Ok((it.describe()?, it.tombstone_life(life)?));
         let ((origin, count), tombstone_life) = asking.call(ask).await?;
         Origin::noted(&task.connector.notes).check(&origin, &settings.topic.name).map_err(start_over)?;
-        let order = Order::of(&task.connector, &settings, &table);
+        let order = Order::of(&task.connector, &settings, &table, count);
         let mut source = Self {
             reader: Reader::new(inquiry, origin.clone(), order, task.node.memory().limit_bytes())?,
             decoder: Decoder::new(table.clone(), settings.rules.clone()),
@@ -141,14 +142,8 @@ impl<'a> Source<'a> {
             tombstone_life,
         };
         source.open_partitions(count).await?;
-        if source.origin.notes().any(|(note, _)| !task.connector.notes.contains_key(&note)) {
-            let note = |_: &mut Catalog, connector: &mut Connector| {
-                Origin::noted(&connector.notes).check(&source.origin, &source.settings.topic.name)?;
-                connector.notes.extend(source.origin.notes());
-                Ok(())
-            };
-            task.alter(note).await?;
-        }
+        let notes = source.origin.notes().chain([(FIRST_PARTITIONS.into(), count.to_string())]);
+        crate::sink::note_if_missing(task, notes.collect()).await?;
         Ok(source)
     }
 
@@ -209,7 +204,7 @@ impl<'a> Source<'a> {
                 (Ok(it), _) if count > 1 && it.signed.get_array_memory_size() > MAX_WRITE_BYTES => count / 2,
                 (Err(error), _) if count > 1 && error.sqlstate == SqlState::OUT_OF_MEMORY => count / 2,
                 (_, Some((0, rejection))) if stretch.messages.get(0).offset <= partition.next_offset() => {
-                    partition.flush().await?;
+                    partition.writer.flush().await?;
                     return Err(stop_at(number, partition.next_offset(), rejection));
                 }
                 (_, Some((&index, _))) => index,
@@ -260,8 +255,7 @@ impl<'a> Source<'a> {
         let Some(table) = catalog.current(self.table.lineage).filter(|it| !Arc::ptr_eq(it, &self.table)) else {
             return Ok(false);
         };
-        self.settings.rules = Settings::of(&self.task.options, table)?.rules;
-        self.decoder = Decoder::new(table.clone(), self.settings.rules.clone());
+        self.decoder = Decoder::new(table.clone(), Settings::of(&self.task.options, table)?.rules);
         self.table = table.clone();
         Ok(true)
     }

@@ -24,7 +24,7 @@ const KEPT_DIGITS: usize = 15;
 const NAMING_DIGITS: usize = 17;
 const MICROSECOND_DIGITS: usize = 6;
 
-/// Whether a number may be rounded to fit its column.
+/// Whether a number or a time may be rounded to fit its column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Rounding {
     #[default]
@@ -59,6 +59,13 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
         DataType::Dictionary(_, values) => return exactly(&cast_with_options(array, values, &STRICT)?, to, rounding),
         DataType::RunEndEncoded(_, values) => {
             return exactly(&cast_with_options(array, values.data_type(), &STRICT)?, to, rounding);
+        }
+        DataType::Timestamp(..) | DataType::Time64(_)
+            if rounding == Rounding::Allowed
+                && matches!(to, SqlType::Time | SqlType::Timestamp(_))
+                && require_storable_times(array).is_err() =>
+        {
+            return from_text(&cast_with_options(array, &DataType::Utf8, &STRICT)?, to, rounding);
         }
         _ => require_storable_times(array)?,
     }
@@ -199,7 +206,7 @@ fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<Array
         _ => {}
     }
     if matches!(to, SqlType::Time | SqlType::Timestamp(..)) {
-        require(all(&has_whole_microseconds), IS_TOO_FINE)?;
+        require(may_round || all(&has_whole_microseconds), IS_TOO_FINE)?;
     }
     Ok(values)
 }

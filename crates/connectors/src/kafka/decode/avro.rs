@@ -9,13 +9,13 @@ mod schema;
 use std::fmt::{self, Write};
 
 use arrow::datatypes::IntervalMonthDayNano;
-use sql::{SqlType, Zone, print};
+use sql::{SqlType, print};
 
 pub use self::registry::{Registry, unframed};
 use self::schema::{Content, Schema, Type};
 use super::Reason;
 use super::columns::Columns;
-use super::spelling::{Unit, decimal};
+use super::spelling::decimal;
 
 /// A null takes no bytes, so a short message could have an array of any length. Its JSON may be this many times as long,
 const MAX_GROWTH: usize = 1024;
@@ -80,13 +80,8 @@ impl<'a> Translation<'a> {
                 let days = self.integer()?.try_into().map_err(|_| "it has an int of more than 32 bits")?;
                 self.quoted(|json| print::date(json, days));
             }
-            &Type::Time(unit) => {
-                let count = self.integer()?;
-                self.put_string(&unit.time(count).unwrap_or_else(|_| format!("{count} (out of range)")));
-            }
-            &Type::Timestamp { unit, is_local } => {
-                self.integer().map(|count| self.quoted(|json| timestamp(json, count, unit, is_local)))?;
-            }
+            &Type::Time(unit) => self.count(|count| unit.time(count))?,
+            &Type::Timestamp { unit, is_local } => self.count(|count| unit.timestamp(count, is_local))?,
             Type::Enum(symbols) => self.one_of(symbols).map(|symbol| self.put_string(symbol))?,
             Type::Union(variants) => self.one_of(variants).and_then(|&it| self.value(it, role, depth + 1))?,
             &Type::Array(items) => self.blocks(['[', ']'], |it| it.value(items, role, depth + 1))?,
@@ -179,6 +174,10 @@ impl<'a> Translation<'a> {
         Ok(())
     }
 
+    fn count(&mut self, text: impl Fn(i64) -> Result<String, Reason>) -> Result<(), Reason> {
+        self.integer().map(|count| self.put_string(&text(count).unwrap_or_else(|_| format!("{count} (out of range)"))))
+    }
+
     fn put_string(&mut self, text: &str) {
         if text.bytes().any(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
             _ = write!(self.json, "{}", serde_json::Value::from(text));
@@ -225,17 +224,5 @@ impl<'a> Translation<'a> {
     fn take(&mut self, length: Option<usize>) -> Result<&'a [u8], Reason> {
         let length = if let Some(length) = length { length } else { self.integer()?.try_into().unwrap_or(usize::MAX) };
         Ok(self.rest.split_off(..length).ok_or(TOO_SHORT)?)
-    }
-}
-
-fn timestamp(text: &mut String, count: i64, unit: Unit, is_local: bool) -> fmt::Result {
-    match unit.micros(count) {
-        Ok(micros) if is_local => print::timestamp(text, micros),
-        Ok(micros) => print::instant(text, micros, &Zone::default()),
-        Err(_) if unit == Unit::Nanos => {
-            print::timestamp(text, count.div_euclid(1_000_000_000) * 1_000_000)?;
-            write!(text, ".{:09}{}", count.rem_euclid(1_000_000_000), if is_local { "" } else { "+00" })
-        }
-        Err(_) => write!(text, "{count} (out of range)"),
     }
 }

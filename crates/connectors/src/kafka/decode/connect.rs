@@ -50,8 +50,9 @@ pub fn unwrapped<'a>(json: &'a str, role: Role, columns: &mut Columns) -> Option
     json.split('"').nth(1).filter(|first| is_its_key(first))?;
     let whole = object(json).ok().filter(|it| it.0.len() == 2 && it.0.iter().all(|(key, _)| is_its_key(&key.0)))?;
     let [payload, schema] = ["payload", "schema"].map(|key| whole.get(key).map(|it| it.get()));
-    // A table may take the payload whole, in a column of that name.
-    if let Some(column) = columns.position("payload", 0).filter(|_| role == Role::Row) {
+    // A table may take the payload whole, in a column of that name. A null one is no row even so, unless the table takes both.
+    let is_row = role == Role::Row && (payload.is_some() || columns.position("schema", 0).is_some());
+    if let Some(column) = columns.position("payload", 0).filter(|_| is_row) {
         object(payload?).ok()?.0.iter().find(|(key, _)| columns.position(&key.0, 0) == Some(column))?;
     }
     schema.is_none_or(|it| it.starts_with('{')).then_some((payload, schema))
@@ -98,14 +99,10 @@ impl Layout {
             // A key of one column may be just its value.
             let bare = (row.fields.is_empty() && columns.message_key == [column]).then_some(row);
             let field = exact.or_else(alike).or(bare).unwrap_or(&unknown);
-            let item = field.items.as_deref().unwrap_or(field);
+            let (item, to_item) = (field.items.as_deref().unwrap_or(field), columns.item_type(column));
             let mut spelling = match if to.item().is_some() { item } else { field } {
-                it if it.mark() == "MicroDuration" && !columns.item_type(column).is_numeric() => {
-                    encodings.of_flattened_interval(column, columns)
-                }
-                it => {
-                    it.spelling(columns.item_type(column)).unwrap_or(encodings.spelling(column, is_debezium, columns))
-                }
+                it if it.mark() == "MicroDuration" && !to_item.is_numeric() => encodings.of_interval(column, columns),
+                it => it.spelling(to_item).unwrap_or_else(|| encodings.spelling(column, is_debezium, columns)),
             };
             // Some of Debezium's modes write an upstream's `TIMESTAMP` as an instant.
             let is_local = is_event && !table.zone().is_utc() && field.mark() != "ZonedTimestamp";
@@ -113,7 +110,7 @@ impl Layout {
                 spelling = Spelling::Zoneless(spelling.into());
             }
             layout.spellings.push(if to.item().is_some() { Spelling::Array(spelling.into()) } else { spelling });
-            if (to.item().is_some() || field.items.is_some()) && !item.has_placeholder(columns.item_type(column)) {
+            if (to.item().is_some() || field.items.is_some()) && !item.has_placeholder(to_item) {
                 layout.without_placeholder.push(column);
             }
         }
@@ -135,8 +132,9 @@ impl Schema {
             }
             ("Json", _) => Spelling::Text,
             _ if matches!(to, SqlType::Json | SqlType::Jsonb | SqlType::Char) => return None,
-            (_, "" | "bytes") if is_decimal(to) => return None,
-            _ if to.is_numeric() || is_decimal(to) => Spelling::Text,
+            (_, kind) if to.is_numeric() || is_decimal(to) => {
+                (!matches!(kind, "" | "bytes")).then_some(Spelling::Text)?
+            }
             ("Date", _) => Spelling::Days,
             ("Timestamp", _) => Spelling::Timestamp(Unit::Millis),
             ("MicroTimestamp" | "ZonedTimestamp", _) => Spelling::Timestamp(Unit::Micros),

@@ -57,9 +57,8 @@ pub fn read<'a>(
     columns: &mut Columns,
     row: &mut Row<'a>,
 ) -> Result<(i64, Option<Vec<Cell<'a>>>), Rejection> {
-    let is_update = match event.get("op").map(|op| op.get()) {
-        Some("\"c\"" | "\"r\"" | "\"d\"") => false,
-        Some("\"u\"") => true,
+    let (is_update, is_deletion) = match event.get("op").map(|op| op.get()) {
+        Some(op @ ("\"c\"" | "\"r\"" | "\"u\"" | "\"d\"")) => (op == "\"u\"", op == "\"d\""),
         Some("\"t\"") => return Err("it says that the table was truncated, which a source can't follow".into()),
         _ => return Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
     };
@@ -73,7 +72,7 @@ pub fn read<'a>(
         });
         columns.fill(&mut former_key, before, &layout.spellings)?;
     }
-    if event.get("op").is_some_and(|op| op.get() == "\"d\"") {
+    if is_deletion {
         row.swap_with_slice(&mut former_key);
         return Ok((-1, None));
     }

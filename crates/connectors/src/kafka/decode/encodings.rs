@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use repr::TimeZone;
-use sql::{Relation, Result, SqlType, quote_literal};
+use sql::{Relation, Result, SqlType, quote_literal, spelled};
 
 use super::columns::Columns;
 use super::spelling::{Spelling, Unit};
@@ -22,16 +22,22 @@ pub struct Encodings {
 
 impl Encodings {
     pub fn parse(option: &str, has_text_decimals: bool, table: &Relation) -> Result<Self> {
-        let mut declared = BTreeMap::new();
-        for entry in option.split(',').map(str::trim).filter(|entry| !entry.is_empty()) {
-            let (name, word) = entry.rsplit_once(' ').unwrap_or((entry, ""));
-            let Some((column, field)) = table.schema.column_with_name(name.trim_end()) else {
+        let (mut declared, mut is_quoted) = (BTreeMap::new(), false);
+        let ends_entry = |each| {
+            is_quoted ^= each == '"';
+            each == ',' && !is_quoted
+        };
+        for entry in option.split(ends_entry).map(str::trim).filter(|entry| !entry.is_empty()) {
+            let (name, word) = entry.rsplit_once(char::is_whitespace).unwrap_or((entry, ""));
+            let quoted = name.trim_end().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+            let name = quoted.map_or(name.trim_end().into(), |it| it.replace("\"\"", "\""));
+            let Some((column, field)) = table.schema.column_with_name(&name) else {
                 return Err(invalid(format!("the option encodings names \"{name}\", which is no column")));
             };
             let to = SqlType::of_field(field);
             let to = to.item().unwrap_or(&to);
             let spelling = named(word, to).ok_or_else(|| {
-                invalid(format!("the encoding of column \"{name}\" must be one of {}", choices(to).replace('|', ", ")))
+                invalid(format!("the encoding of column \"{name}\" must be one of {}|text", choices(to)))
             })?;
             declared.insert(column, (word.to_owned(), spelling));
         }
@@ -41,14 +47,16 @@ impl Encodings {
     /// That of a column's values or items, in plain JSON or in Debezium's.
     pub fn spelling(&self, column: usize, is_debezium: bool, columns: &Columns) -> Spelling {
         let to = columns.item_type(column);
-        // A time in plain JSON is text, so a count there is an ordinary mistake.
-        let undeclared = |otherwise| self.declared_or(otherwise, is_debezium, column, columns);
+        let undeclared =
+            |otherwise: Spelling| Spelling::Undeclared(otherwise.into(), self.demand(column, is_debezium, columns));
         match to {
+            _ if self.declared.contains_key(&column) => self.declared[&column].1.clone(),
             SqlType::Timestamp(_) if is_debezium => undeclared(Spelling::Timestamp(Unit::Micros)),
             SqlType::Date | SqlType::Time | SqlType::Timestamp(_) | SqlType::Interval => undeclared(Spelling::Text),
-            SqlType::Bytea if is_debezium => undeclared(Spelling::Bytes),
-            _ if is_debezium && is_decimal(to) && !self.has_text_decimals => undeclared(Spelling::Decimal { scale: 0 }),
-            _ if self.declared.contains_key(&column) => self.declared[&column].1.clone(),
+            SqlType::Bytea => undeclared(if is_debezium { Spelling::Bytes } else { Spelling::Octets }),
+            _ if is_decimal(to) && self.has_text_decimals => Spelling::Text,
+            _ if is_decimal(to) && is_debezium => undeclared(Spelling::Decimal { scale: 0 }),
+            _ if is_decimal(to) || to.is_numeric() && is_debezium => undeclared(Spelling::Number),
             SqlType::Json | SqlType::Jsonb if !is_debezium => Spelling::Json,
             SqlType::Char if is_debezium => Spelling::Padded,
             _ if is_debezium && !debezium::is_understood(to) => Spelling::Unknown,
@@ -57,8 +65,8 @@ impl Encodings {
     }
 
     /// That of an interval which Debezium has turned into a count, with a month of 30.4375 days, and a day of 24 hours.
-    pub fn of_flattened_interval(&self, column: usize, columns: &Columns) -> Spelling {
-        if self.declared.contains_key(&column) {
+    pub fn of_interval(&self, column: usize, columns: &Columns) -> Spelling {
+        if matches!(self.declared.get(&column), Some((_, Spelling::Duration(_)))) {
             return Spelling::Duration(Unit::Micros);
         }
         let demand = format!(
@@ -69,33 +77,29 @@ impl Encodings {
         Spelling::Undeclared(Spelling::Text.into(), Rejection { reason, demand: Some(demand) })
     }
 
-    fn declared_or(&self, otherwise: Spelling, is_debezium: bool, column: usize, columns: &Columns) -> Spelling {
-        if let Some((_, spelling)) = self.declared.get(&column) {
-            return spelling.clone();
-        }
+    fn demand(&self, column: usize, is_debezium: bool, columns: &Columns) -> Rejection {
         // One statement is to mend all the columns that Debezium encodes by default.
         let lacks = |it: usize| match columns.item_type(it) {
-            _ if it == column || !is_debezium || !columns.is_filled(it) => it == column,
+            _ if it == column || !is_debezium || !columns.is_filled(it) || self.declared.contains_key(&it) => {
+                it == column
+            }
             SqlType::Date | SqlType::Time | SqlType::Timestamp(TimeZone::Without) | SqlType::Bytea => true,
             SqlType::Numeric if columns.table.type_modifier(columns.table.schema.field(it).name()).is_none() => false,
             to => is_decimal(to) && !self.has_text_decimals,
         };
         let setting = self.setting(|it| lacks(it).then(|| choices(columns.item_type(it))), columns);
-        let mut demand = format!("Say how the producer writes it, keeping one of each choice: {setting}.");
-        if is_decimal(columns.item_type(column)) {
-            demand += " N is the upstream column's scale. If decimals are written as text, SET (decimals = 'text').";
-        }
-        let reason = "but no schema says how that is encoded".to_owned();
-        let rejection =
-            if is_debezium { Rejection { reason, demand: Some(demand) } } else { format!("{reason}. {demand}").into() };
-        Spelling::Undeclared(otherwise.into(), rejection)
+        let demand = format!(
+            "Say how the producer writes it, keeping one of each choice: {setting}. Any N is the upstream column's scale. If \
+            a column's values are written as in SQL, so that this one is a mistake, its encoding is text."
+        );
+        Rejection { reason: "but no schema says how that is encoded".into(), demand: Some(demand) }
     }
 
     /// The statement that keeps what is declared, and adds `more`.
     fn setting(&self, more: impl Fn(usize) -> Option<&'static str>, columns: &Columns) -> String {
         let entries = columns.table.schema.fields().iter().enumerate().filter_map(|(column, field)| {
-            let word = self.declared.get(&column).map(|(word, _)| word.as_str()).or(more(column))?;
-            Some(format!("{} {word}", field.name()))
+            let word = more(column).or(self.declared.get(&column).map(|(word, _)| word.as_str()))?;
+            Some(format!("{} {word}", spelled(field.name())))
         });
         columns.setting(&format!("encodings = {}", quote_literal(&Vec::from_iter(entries).join(", "))))
     }
@@ -117,6 +121,7 @@ fn choices(to: &SqlType) -> &'static str {
 fn named(word: &str, to: &SqlType) -> Option<Spelling> {
     let unit = UNITS.split('|').zip([Unit::Seconds, Unit::Millis, Unit::Micros, Unit::Nanos]).find(|it| it.0 == word);
     match (to, word) {
+        (_, "text") => Some(Spelling::Text),
         (SqlType::Date | SqlType::Timestamp(_), "days") => Some(Spelling::Days),
         (SqlType::Date | SqlType::Timestamp(_), _) => Some(Spelling::Timestamp(unit?.1)),
         (SqlType::Time, _) => Some(Spelling::Time(unit?.1)),

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
 use serde_json::value::RawValue;
-use sql::print;
+use sql::{Zone, print};
 
 use super::{Reason, Rejection};
 use crate::format::json::text_of;
@@ -43,10 +43,14 @@ pub enum Spelling {
     /// A string in base64.
     Bytes,
     Hex,
+    /// Bytes as SQL writes them.
+    Octets,
     /// A string with the unscaled number's bytes in base64, or an object with that and its own scale.
     Decimal {
         scale: i32,
     },
+    /// Text, or such an object.
+    Number,
     /// A number, counted from 1970.
     Days,
     Timestamp(Unit),
@@ -81,8 +85,11 @@ impl Spelling {
             (Self::Unknown, ..) => return Err("a value in an encoding that is not understood".into()),
             (Self::Undeclared(inner, rejection), first, _) => {
                 let is_encoded = match **inner {
-                    Self::Bytes => first == b'"',
+                    _ if text.is_empty() => false,
+                    Self::Bytes => first == b'"' && !text.starts_with("\\x"),
+                    Self::Octets => first == b'"' && BASE64_STANDARD.decode(text).is_ok(),
                     Self::Decimal { .. } => first == b'"' && bytes_of(text).is_some(),
+                    Self::Number => first == b'"' && text.parse::<f64>().is_err() && bytes_of(text).is_some(),
                     _ => matches!(first, b'-' | b'0'..=b'9'),
                 };
                 if is_encoded {
@@ -95,15 +102,17 @@ impl Spelling {
                 let text = respelled.as_deref().unwrap_or(text);
                 text.strip_suffix('Z').or(text.strip_suffix("+00")).unwrap_or(text).into()
             }
-            (Self::Array(items), b'[', _) => items.array(json)?,
+            (Self::Array(spelling), b'[', _) => {
+                let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
+                print::array(items.into_iter().map(|item| spelling.text(item)).collect::<Result<Vec<_>, _>>()?)
+            }
             (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),
             (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
             (Self::Hex, b'"', _) => format!("\\x{text}"),
-            (&Self::Decimal { scale }, b'"', _) => match bytes_of(text) {
-                Some(bytes) => decimal(&bytes, scale)?,
-                None => return Ok(None),
-            },
-            (Self::Decimal { .. }, b'{', _) => variable_decimal(json)?,
+            (&Self::Decimal { scale }, b'"', _) => {
+                return Ok(bytes_of(text).map(|it| decimal(&it, scale)).transpose()?);
+            }
+            (Self::Decimal { .. } | Self::Number, b'{', _) => variable_decimal(json)?,
             (Self::Days, _, Some(INFINITE_DAYS)) | (Self::Timestamp(_), _, Some(INFINITY | i64::MAX)) => {
                 "infinity".into()
             }
@@ -115,7 +124,7 @@ impl Spelling {
                 printed(|text| print::date(text, days))
             }
             (Self::Timestamp(_), b'"', _) => return Ok(without_signed_year(text)),
-            (Self::Timestamp(unit), _, Some(count)) => timestamp(unit.micros(count)?),
+            (Self::Timestamp(unit), _, Some(count)) => unit.timestamp(count, true)?,
             (Self::Time(unit), _, Some(count)) => unit.time(count)?,
             (Self::Duration(unit), _, Some(count)) => format!("{} microseconds", unit.micros(count)?),
             // As text it would have another unit.
@@ -127,22 +136,36 @@ impl Spelling {
             _ => return Ok(None),
         }))
     }
-
-    /// A JSON array of such values, as SQL writes an array.
-    fn array(&self, json: &str) -> Result<String, Rejection> {
-        let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
-        Ok(print::array(items.into_iter().map(|item| self.text(item)).collect::<Result<Vec<_>, _>>()?))
-    }
 }
 
 impl Unit {
     /// MySQL's times are durations, and may be negative.
     pub fn time(self, count: i64) -> Result<String, Reason> {
-        let (sign, micros) = (if count < 0 { "-" } else { "" }, self.micros(count)?.unsigned_abs());
-        Ok(format!("{sign}{}", printed(|text| print::clock(text, micros))))
+        let ((micros, fraction), sign) = (self.split(count.saturating_abs())?, if count < 0 { "-" } else { "" });
+        Ok(format!("{sign}{}{fraction}", printed(|text| print::clock(text, micros.unsigned_abs()))))
     }
 
-    pub fn micros(self, count: i64) -> Result<i64, Reason> {
+    /// In UTC, which the text names unless it `is_local`.
+    pub fn timestamp(self, count: i64, is_local: bool) -> Result<String, Reason> {
+        Ok(match self.split(count)? {
+            (micros, fraction) if is_local => printed(|text| print::timestamp(text, micros)) + &fraction,
+            (micros, fraction) if fraction.is_empty() => printed(|text| print::instant(text, micros, &Zone::default())),
+            _ => self.timestamp(count, true)? + "+00",
+        })
+    }
+
+    /// Microseconds, and the second's fraction if that is finer. The column decides whether that may be rounded.
+    fn split(self, count: i64) -> Result<(i64, String), Reason> {
+        if self == Self::Nanos && count % 1000 != 0 {
+            return Ok((
+                count.div_euclid(1_000_000_000) * 1_000_000,
+                format!(".{:09}", count.rem_euclid(1_000_000_000)),
+            ));
+        }
+        Ok((self.micros(count)?, String::new()))
+    }
+
+    fn micros(self, count: i64) -> Result<i64, Reason> {
         match self {
             Self::Seconds => Self::Millis.micros(count.saturating_mul(1000)),
             Self::Millis => count.checked_mul(1000).ok_or_else(|| "a time that is out of range".into()),
@@ -163,7 +186,7 @@ fn without_signed_year(timestamp: &str) -> Option<String> {
 }
 
 /// Bytes that were Avro's have been written as SQL writes them.
-pub fn bytes_of(text: &str) -> Option<Vec<u8>> {
+fn bytes_of(text: &str) -> Option<Vec<u8>> {
     let Some(digits) = text.strip_prefix("\\x") else { return BASE64_STANDARD.decode(text).ok() };
     (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
 }
@@ -198,11 +221,6 @@ pub fn decimal(bytes: &[u8], scale: i32) -> Result<String, Reason> {
 
 pub fn hex(bytes: &[u8]) -> String {
     printed(|text| print::bytes(text, bytes))
-}
-
-/// In UTC, as which a column with a time zone reads it too.
-pub fn timestamp(micros: i64) -> String {
-    printed(|text| print::timestamp(text, micros))
 }
 
 /// Empty if it can't be printed, which no such column takes.

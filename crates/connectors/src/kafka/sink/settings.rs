@@ -32,9 +32,7 @@ impl Settings {
         if topic.name.len() + progress::SUFFIX.len() > MAX_TOPIC_BYTES {
             return Err(invalid(format!("the topic's name is too long to take \"{}\"", progress::SUFFIX)));
         }
-        let seconds = options.get("transaction_seconds").map(str::parse::<u32>).transpose();
-        let seconds = seconds.map_err(|_| invalid("the option transaction_seconds must be a whole number"))?;
-        let transaction_seconds = seconds.unwrap_or(DEFAULT_TRANSACTION_SECONDS);
+        let transaction_seconds = options.number("transaction_seconds")?.unwrap_or(DEFAULT_TRANSACTION_SECONDS);
         Ok(Self { topic, envelope, key, merges: options.flag("merge")?, transaction_seconds })
     }
 }

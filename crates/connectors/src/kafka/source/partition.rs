@@ -22,7 +22,7 @@ use crate::task::{Failure, Task};
 use crate::writer::{Rejected, Writer};
 
 pub struct Partition {
-    writer: Writer,
+    pub writer: Writer,
     /// All before it has been sent.
     place: Place,
     /// Whether the table has nothing of it yet.
@@ -126,10 +126,6 @@ impl Partition {
         }
         self.place = Place { next_offset, last: last.map(Landmark::of).or(self.place.last) };
         self.writer.send(self.place.position(), rows, rejected).await
-    }
-
-    pub async fn flush(&mut self) -> Result<()> {
-        self.writer.flush().await
     }
 
     /// The table lacks nothing that the partition had at that `moment`.

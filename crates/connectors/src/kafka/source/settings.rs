@@ -25,9 +25,9 @@ pub struct Settings {
     pub rules: Rules,
     pub stops_on_error: bool,
     pub stops_on_gap: bool,
-    /// As the options declare it.
-    pub partitions: Option<u64>,
-    /// The same, or else zero, which is always safe. `None` if the envelope has no deletions.
+    /// As the options declare it, or else zero, which is always safe.
+    pub partitions: i32,
+    /// The same. `None` if the envelope has no deletions.
     pub tombstone_life: Option<Duration>,
 }
 
@@ -68,13 +68,9 @@ impl Settings {
             checks_keys: !has_other_keys && envelope != Envelope::None,
         };
         let stops = |option| Ok::<_, Error>(options.one_of(option, &["skip", "stop"])? != Some("skip"));
-        let number = |option| {
-            let parsed = options.get(option).map(str::parse).transpose();
-            parsed.map_err(|_| invalid(format!("the option {option} must be a whole number")))
-        };
-        let life = Duration::from_millis(number("delete_retention_ms")?.unwrap_or(0));
+        let life = Duration::from_millis(options.number("delete_retention_ms")?.unwrap_or(0));
         Ok(Self {
-            partitions: number("partitions")?,
+            partitions: options.number("partitions")?.unwrap_or(0),
             tombstone_life: (envelope != Envelope::None).then_some(life),
             topic: Topic::of(options)?,
             registry,
@@ -89,12 +85,9 @@ fn metadata(options: &Options, table: &Relation) -> Result<Vec<(Metadata, usize)
     let mut columns = Vec::new();
     for (option, metadata) in METADATA {
         let Some(name) = options.get(option) else { continue };
-        let Some((position, column)) = table.schema.column_with_name(name) else {
-            return Err(Error::new(
-                SqlState::UNDEFINED_COLUMN,
-                format!("{option} names \"{name}\", which is no column"),
-            ));
-        };
+        let unknown =
+            || Error::new(SqlState::UNDEFINED_COLUMN, format!("{option} names \"{name}\", which is no column"));
+        let (position, column) = table.schema.column_with_name(name).ok_or_else(unknown)?;
         let (fits, wanted) = match (metadata, SqlType::of_field(column)) {
             (Metadata::Key, _) => (true, ""),
             (Metadata::Partition, to) => (to.is_integer(), "an integer"),

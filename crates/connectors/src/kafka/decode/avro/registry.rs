@@ -43,13 +43,13 @@ impl Registry {
 
     /// Fails unless the registry answers, and lets us in.
     pub async fn check(&self) -> Result<()> {
-        self.get("schemas/ids/1").await.map(drop)
+        self.get(1).await.map(drop)
     }
 
     /// `None` if the registry says that it has no such schema.
-    async fn get(&self, path: &str) -> Result<Option<serde_json::Value>> {
+    async fn get(&self, id: u32) -> Result<Option<serde_json::Value>> {
         let mut url = self.url.clone();
-        url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
+        url.set_path(&format!("{}/schemas/ids/{id}", self.url.path().trim_end_matches('/')));
         let mut request = self.client.get(url);
         if let Some((user, password)) = &self.login {
             request = request.basic_auth(user, password.as_ref());
@@ -77,7 +77,7 @@ impl Registry {
         self.schemas.retain(|_, schema| has_room && schema.is_ok());
         for part in parts {
             let Some((id, _)) = unframed(part).filter(|(id, _)| !self.schemas.contains_key(id)) else { continue };
-            let schema = match self.get(&format!("schemas/ids/{id}")).await? {
+            let schema = match self.get(id).await? {
                 Some(answer) => match (answer["schemaType"].as_str(), answer["schema"].as_str()) {
                     (None | Some("AVRO"), Some(json)) => {
                         Schema::parse(json).map_err(|why| format!("its schema, number {id}, can't be used: {why}"))
