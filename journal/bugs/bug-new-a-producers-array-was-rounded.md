@@ -9,3 +9,5 @@
 **Test:** `test_a_value_that_would_lose_a_part_or_its_meaning_is_refused` in `tests/clients/test_flight.py`.
 
 **Cost:** Producers that relied on the rounding must round first.
+
+**An independent check by a model** sent 18 more such values. `{1.239}` was still rounded if it came as a dictionary, a `large_string` or a `string_view`, since the fix knew text only in Arrow's plain form. That is mended, in the same test. Lists of floats, texts, `date64` and nanoseconds were refused as they should be. A list of `bool8` is stored as its numbers, as an extension type on a list's items is not looked at.

@@ -166,6 +166,9 @@ def test_arrow_types_that_convert_without_loss_come_back_as_natural_twins(cluste
     ("column", "fits", "does_not"),
     [
         ("DECIMAL(5, 2)[]", "{1.23}", ["{1.239}"]),
+        ("DECIMAL(5, 2)[]", "{1.23}", pa.array(["{1.239}"]).dictionary_encode()),
+        ("DECIMAL(5, 2)[]", "{1.23}", pa.array(["{1.239}"], pa.large_string())),
+        ("DECIMAL(5, 2)[]", "{1.23}", pa.array(["{1.239}"], pa.string_view())),
         ("DATE[]", "{2024-01-01}", ['{"2024-01-01 10:00"}']),
         ("DATE", dt.date(2024, 1, 1), pa.array([43_200_000]).view(pa.date64())),
         ("BIGINT", 648, pa.array([1], pa.int8()).cast(pa.bool8())),

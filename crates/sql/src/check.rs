@@ -275,13 +275,15 @@ impl Relation {
             };
             return array::of_lists(array, item_type, converted);
         }
+        let is_plain_text =
+            from == SqlType::Text && matches!(SqlType::of_field(source), SqlType::Text | SqlType::Foreign(_));
         // Arrow has no type for numbers that differ in scale, so they come as texts that are marked as a `NUMERIC`.
         let conversion = match conversion {
             Conversion::Lossless if SqlType::of_field(source) == SqlType::Numeric && to.is_numeric() => {
                 Conversion::Exact { now: None, rounding: Rounding::Refused }
             }
             // An array's text does not say how fine its items are.
-            Conversion::Lossless if to.item().is_some() && SqlType::of_field(source) == SqlType::Text => {
+            Conversion::Lossless if to.item().is_some() && is_plain_text => {
                 Conversion::Exact { now: None, rounding: Rounding::Refused }
             }
             other => other,
