@@ -440,3 +440,21 @@ def test_the_catalog_tells_what_depends_on_a_relation(db):
     assert db.execute(keys).fetchall() == [("pg_class", 2), ("pg_constraint", 1)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="refobjsubid"):
         db.execute(f"SELECT ev_class FROM {rules} WHERE d.refobjsubid = 1")
+
+
+def test_aggregates_and_windows_sort_references_by_number(alike):
+    types = "FROM pg_type WHERE oid IN (16, 17, 20, 23, 25)"
+    assert not alike(
+        [
+            f"SELECT min(oid::regtype)::int, max(oid::regtype)::text {types}",
+            f"SELECT string_agg(typname, ' ' ORDER BY oid::regtype DESC) {types}",
+            f"SELECT typname, rank() OVER (ORDER BY oid::regtype), max(oid::regtype) OVER ()::text {types}",
+        ]
+    )
+
+
+def test_a_foreign_key_is_shown_with_the_names_of_today(alike):
+    shown = "SELECT replace(pg_get_constraintdef(oid), ' NOT VALID', '') FROM pg_constraint WHERE conname = 'link'"
+    tables = ["CREATE TABLE a (id INT PRIMARY KEY)", "CREATE TABLE b (x INT CONSTRAINT link REFERENCES a (id))"]
+    renames = ["ALTER TABLE a RENAME TO c", "ALTER TABLE c RENAME id TO k", "ALTER TABLE b RENAME x TO y"]
+    assert not alike([*tables, *renames, shown])

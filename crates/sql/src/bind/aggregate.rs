@@ -122,10 +122,14 @@ impl Binder<'_> {
         };
         let mut order = Vec::new();
         for (key, direction) in sort_keys(order_by)? {
-            order.push((self.decided(key).and_then(|key| self.with_order(key))?, direction));
+            let key = self.decided(key).and_then(|key| self.with_order(key))?;
+            order.push((if distinct { key } else { self.as_number(key) }, direction));
         }
-        if let ("min" | "max", [value]) = (name.as_str(), &args[..]) {
-            self.with_order(value.clone())?;
+        if let ("min" | "max", [value]) = (name.as_str(), &mut args[..]) {
+            // PostgreSQL has these only for an `oid`, which is what they then give.
+            if matches!(self.with_order(value.clone())?.data_type(), SqlType::Reference(_)) {
+                *value = self.as_number(value.clone());
+            }
         }
         if distinct && order.iter().any(|(key, _)| !args.contains(key)) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";

@@ -170,7 +170,10 @@ impl Binder<'_> {
         }
         let partition = partition_by.iter().map(|key| self.decided(key).map(build::sortable));
         let partition = partition.collect::<Result<_>>()?;
-        let bind = |(key, direction)| Ok((self.decided(key).and_then(|key| self.with_order(key))?, direction));
+        let bind = |(key, direction)| {
+            let key = self.decided(key).and_then(|key| self.with_order(key))?;
+            Ok((self.as_number(key), direction))
+        };
         let mut order = sort_keys(&order_by)?.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
         let frame = self.frame(window_frame.as_ref(), &mut order)?;
         Ok(Over { partition, order, frame })
