@@ -11,3 +11,5 @@ The Rust client has no such path: `Producer::run` returns only when all is answe
 **Test:** `test_a_batch_that_is_refused_at_the_programs_end_fails_the_program` and the next in `tests/clients/test_python_client.py`.
 
 **Cost:** The status is 120, whatever the program had chosen.
+
+**An independent check by a model** tried 13 more programs. The status was a failure with two producers, a producer that was garbage, a pool of threads, a daemon thread, a spawned child, and a `sys.stderr` that was `None` or full. It was 0 if `sys.stderr` was closed, as printing raised first. And nothing waited for a batch that an `atexit` handler sent, so `send` waits there itself. Both have tests in the same file. It is still 0, with the error printed, if a pool of processes ignores its worker's status, or if a handler that was registered before `import deltrie` replaces `sys.stderr`.

@@ -39,8 +39,13 @@ def has_begun() -> bool:
     return all(isinstance(thread, Guard) for thread in _other_threads())
 
 
+def is_in_handler() -> bool:
+    """Whether this is an `atexit` handler, after which Python waits for no thread."""
+    return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
+
+
 def fail() -> None:
-    """For a guard, once the exit has begun."""
+    """For a guard or a handler, once the exit has begun."""
     if _has_failed.acquire(blocking=False) and multiprocessing.parent_process():
         # Such a child ends by `os._exit` as soon as its threads have, with a status that is settled already.
         for thread in _other_threads():
@@ -48,6 +53,8 @@ def fail() -> None:
         sys.stdout.flush()
         sys.stderr.flush()
         os._exit(1)
+    if is_in_handler():
+        _set_status()
 
 
 @atexit.register

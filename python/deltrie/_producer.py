@@ -73,12 +73,15 @@ class Producer:
             self._unanswered.append(batch)
             self._unanswered_bytes += batch.nbytes
             self._changed.notify_all()
-            if not self._is_guarded:
+            number = self.saved + len(self._unanswered)
+            if _exit.is_in_handler():
+                self._guard_exit()
+            elif not self._is_guarded:
                 self._is_guarded = True
-                # Python starts no threads in an `atexit` handler.
+                # Some versions of Python start no threads once the main one has ended.
                 with contextlib.suppress(RuntimeError):
                     _exit.Guard(target=self._guard_exit, name=self._sender.name, daemon=False).start()
-            return self.saved + len(self._unanswered)
+            return number
 
     def flush(self) -> int | None:
         """Waits until every batch is saved and visible, and returns the time of the last."""
@@ -126,9 +129,11 @@ class Producer:
             else:
                 self._is_guarded = False
                 return
-        print(f"{self._sender.name} has saved its batches only up to number {self.saved}:", file=sys.stderr)
-        traceback.print_exception(self._error)
-        _exit.fail()
+        try:
+            print(f"{self._sender.name} has saved its batches only up to number {self.saved}:", file=sys.stderr)
+            traceback.print_exception(self._error)
+        finally:
+            _exit.fail()
 
     def _stop(self, cause: Error | None = None) -> None:
         with self._changed:

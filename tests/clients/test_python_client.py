@@ -138,7 +138,7 @@ def test_a_program_that_ends_without_flush_saves_its_batches_or_says_why_not(clu
     assert cluster[0].sql("SELECT * FROM t ORDER BY id") == [(1,), (2,), (3,)]
 
 
-@pytest.mark.parametrize("way", ["write()", "write(); exit(0)", "in_thread(write)", "exit(in_child(write))"])
+@pytest.mark.parametrize("way", ["write()", "write(); exit(0)", "in_thread(write)", "exit(in_child(write))", "atexit.register(write)"])
 def test_a_batch_that_is_refused_at_the_programs_end_fails_the_program(cluster, tmp_path, way):
     cluster[0].sql("CREATE TABLE t (id BIGINT)")
     done = run_python(f"""
@@ -158,6 +158,20 @@ atexit.register(print, 'cleaned up')
 {way}""")
     assert done.returncode > 0 and "INVALID_ARGUMENT" in done.stderr
     assert "cleaned up" in done.stdout and (tmp_path / "log").read_text() == "unflushed"
+
+
+def test_a_batch_that_is_sent_by_an_exit_handler_is_saved(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import atexit, pandas
+atexit.register(deltrie.connect('{cluster[0].address}').producer('t', name='at exit').send, [dict(id=4)])""")
+    assert (done.returncode, cluster[0].sql("TABLE t")) == (0, [(4,)])
+
+
+def test_a_program_that_cannot_say_why_its_batch_is_lost_still_fails(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    sending = f"deltrie.connect('{cluster[0].address}').producer('t', name='mute').send([dict(id='four')])"
+    assert run_python(f"import sys; {sending}; sys.stderr.close()").returncode > 0
 
 
 def test_an_error_that_a_later_thread_handles_does_not_fail_the_program(cluster):
