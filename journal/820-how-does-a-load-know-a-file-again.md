@@ -55,3 +55,23 @@ one cluster. The load average was 90, so the times on the clock, of 2 to 4 s, sa
 
 The samples took a pass of their own, but not for a file that gave the key. That case now costs 1.7 times the CPU, and its first row arrives only
 after the first pass, which converts on one thread.
+
+## An independent check by a model
+
+It found four faults, all mended: [a file's other names](bugs/bug-new-a-file-was-doubled-by-its-other-name.md),
+[two loads into an empty table](bugs/bug-new-two-loads-shared-a-label-in-an-empty-table.md),
+[a load that went on after a `TRUNCATE`](bugs/bug-new-a-load-went-on-without-its-first-rows.md), and
+[a file that changed during its load](bugs/bug-new-a-load-mixed-two-versions-of-its-file.md).
+
+These held:
+
+- Two runs at once over a folder of four namesakes with 2 million rows, killed eight times, with a node killed in four of them, and with
+  renames and a change of type in between. The count and the sum were right.
+- Four runs of one file at once. One finished it, and three failed. Then three spellings of its path, and its folder, added nothing to the renamed table.
+- What 7f0a0307 had loaded wholly, with namesakes and twins, added nothing, and a grown file was refused. What it was killed in was finished,
+  also after `ADD COLUMN`, and refused after a change of type or a `TRUNCATE`.
+
+A file that 7f0a0307 had loaded came in again if it had since been sorted anew, or had been given a label then and none now. The load remarks that it takes it as new.
+To refuse those would take a label for every new file of such a table, for ever.
+
+It also loaded 119 variants of a CSV and a JSON file, as spreadsheets and people save them, twice each. None was doubled or misread, and 41 were refused with their cause.

@@ -33,3 +33,11 @@ either of two may match. Someone who wants to can still make two batches collide
 We searched for hashes of under 64 bits that decide identity. The CRC-32s of chunks, logs and frames look for damage, and hash
 tables compare their keys. A schema's 32-bit fingerprint only checks a chunk that its file's name has chosen already. What
 remains is the digest in a Kafka source's position, and the time in a PostgreSQL source's, which share 64 bits with other things.
+
+## An independent check by a model
+
+7f0a0307 saved a batch, and then the node was upgraded and a column added. The batch was a duplicate with its columns in another order, as `int8`,
+as floats, as a dictionary and as `large_string`. It was refused with its rows swapped, or with an empty text for its NULL. Nothing was found.
+
+The positions of sources were read, and left. Their 28 and 31 bits are asked only after an upstream has lost or replaced its log, and only
+of a message at the very same offset, or a commit that ends at the very same byte. Such an accident is missed at most once in 2^28.

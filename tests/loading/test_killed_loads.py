@@ -1,6 +1,7 @@
 """A load that was killed goes on after its table has been altered."""
 
 import json
+import signal
 import subprocess
 
 import pytest
@@ -67,3 +68,52 @@ def test_a_file_that_was_partly_in_a_dump_is_refused_after_its_restore(cluster, 
     restored = count(db)
     assert "came in with a restore" in deltrie(*words).stderr
     assert count(db) == restored
+
+
+@pytest.mark.parametrize(("first", "then"), [("a.csv --label may", "a.csv"), ("a.csv", "link.csv"), ("link.csv", "a.csv")])
+def test_a_killed_load_is_not_begun_again_by_another_label_or_name(cluster, db, tmp_path, first, then):
+    def words(typed):
+        name, *options = typed.split()
+        return ["load", tmp_path / name, *options, "--table", "t", "--at", cluster[0].address]
+
+    db.execute("CREATE TABLE t (n INT)")
+    (tmp_path / "a.csv").write_text("n\n" + "1\n" * 5_000_000)
+    (tmp_path / "link.csv").symlink_to("a.csv")
+    kill_and_alter(db, words(first), "ADD m INT")
+    deltrie(*words(then))
+    for typed in (first, then):
+        deltrie(*words(typed)).check_returncode()
+    assert count(db) == 5_000_000
+
+
+def test_a_killed_load_does_not_go_on_without_its_first_rows_once_its_table_is_filled_again(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    words = ["load", tmp_path, "--table", "t", "--at", cluster[0].address]
+    (tmp_path / "b.csv").write_text("n\n" + "1\n" * 20_000_000)
+    kill_and_alter(db, words, "ADD m INT")
+    db.execute("TRUNCATE t")
+    (tmp_path / "a.csv").write_text("n\n2\n")
+    for _ in range(2):
+        assert "has been emptied since" in deltrie(*words).stderr
+    assert db.execute("SELECT DISTINCT n FROM t").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("way", ["in place", "by a rename"])
+def test_no_row_is_loaded_from_a_file_that_was_written_anew_during_its_load(cluster, db, tmp_path, way):
+    db.execute("CREATE TABLE t (n INT)")
+    path, rows = tmp_path / "a.csv", 20_000_000
+    words = ["load", path, "--table", "t", "--at", cluster[0].address]
+    path.write_text("n\n" + "1\n" * rows)
+    (other := tmp_path / "other.csv").write_text("n\n" + "2\n" * rows)
+    with subprocess.Popen([BINARY, *words]) as run:
+        eventually(lambda: run.poll() is not None or count(db) > 0)
+        run.send_signal(signal.SIGSTOP)
+        if way == "in place":
+            path.write_bytes(other.read_bytes())
+        else:
+            other.replace(path)
+        run.send_signal(signal.SIGCONT)
+    assert (run.returncode == 0) == (count(db) == rows)
+    path.write_text("n\n" + "1\n" * rows)
+    deltrie(*words).check_returncode()
+    assert db.execute("SELECT n, count(*) FROM t GROUP BY n").fetchall() == [(1, rows)]

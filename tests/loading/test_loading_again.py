@@ -6,7 +6,8 @@ import subprocess
 
 import psycopg
 import pytest
-from harness import BINARY, deltrie
+from harness import BINARY, deltrie, eventually
+from pyarrow import flight
 
 
 @pytest.fixture
@@ -233,3 +234,49 @@ def test_a_file_that_was_refused_alone_is_loaded_beside_its_namesake(db, load, t
         load(write(tmp_path / f"{last}/a.csv", "n", 0, last), status=last - 1)
     load(tmp_path)
     assert numbers(db) == [0, 0, 1, 2]
+
+
+def test_a_file_that_has_grown_since_it_was_loaded_with_a_label_is_refused_by_its_name(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    write(tmp_path / "a.csv", "n", 1)
+    write(tmp_path / "b.csv", "n", 2)
+    load(tmp_path, "--label", "january")
+    write(tmp_path / "b.csv", "n", 2, 3)
+    assert "the label b.csv was used" in load(tmp_path, status=1)
+    assert numbers(db) == [1, 2]
+
+
+@pytest.mark.parametrize("names", [["."], ["may.csv", "latest.csv"], ["latest.csv", "may.csv"]], ids=" ".join)
+def test_a_link_and_its_target_are_one_file(db, load, tmp_path, names):
+    db.execute("CREATE TABLE t (n INT)")
+    (tmp_path / "latest.csv").symlink_to(write(tmp_path / "may.csv", "n", 1))
+    for name in names:
+        load(tmp_path / name)
+    write(tmp_path / "may.csv", "n", 1, 2)
+    for name in names:
+        load(tmp_path / name, status=1)
+    assert numbers(db) == [1]
+
+
+def test_a_label_is_not_taken_from_a_load_whose_first_rows_are_on_their_way_to_an_empty_table(cluster, db, tmp_path):
+    def claims():
+        body = {"as_of": db.execute("SELECT current_tick()").fetchone()[0], "keeps_version": True}
+        with cluster[0].flight() as client:
+            producers = client.do_action(flight.Action("dump producers", json.dumps(body).encode()))
+            return sum(b" used " in producer.body.to_pybytes() for producer in producers)
+
+    db.execute("CREATE TABLE t (n INT)")
+    for n in (1, 2):
+        (tmp_path / str(n)).mkdir()
+    paths = [write(tmp_path / f"{n}/today.csv", "n", n) for n in (1, 2)]
+    words = ["--table", "t", "--at", cluster[0].address]
+    with cluster[0].connect() as holder:
+        holder.execute("BEGIN; LOCK TABLE t")
+        before = claims()
+        runs = [subprocess.Popen([BINARY, "load", paths[0], *words])]
+        eventually(lambda: claims() > before)
+        runs.append(subprocess.Popen([BINARY, "load", paths[1], *words]))
+        eventually(lambda: runs[1].poll() is not None or claims() > before + 1)
+        holder.execute("ROLLBACK")
+    assert [run.wait() for run in runs] == [0, 1]
+    assert numbers(db) == [1]

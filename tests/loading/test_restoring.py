@@ -353,7 +353,10 @@ def test_a_restore_brings_back_each_producers_last_number(start_cluster, tmp_pat
     assert stored(new, "t") == stored(old, "t") | {"[0]": len(last_numbers)}
 
 
-def test_a_restore_is_refused_while_a_producer_would_skip_the_batches_that_it_undoes(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_other_table", [False, True])
+def test_a_restore_is_refused_while_a_producer_would_skip_the_batches_that_it_undoes(
+    start_cluster, tmp_path, has_other_table
+):
     node = start_cluster(nodes=1, flags=["--copies", 1])[0]
     node.sql("CREATE TABLE t (n BIGINT)")
     with Producer(node, "t", "ahead") as producer:
@@ -361,7 +364,11 @@ def test_a_restore_is_refused_while_a_producer_would_skip_the_batches_that_it_un
         run(node, "dump", tmp_path / "dump")
         producer.write(2, {"n": [2]})
     node.sql("DROP TABLE t")
-    node.sql(refusal(node, "load", tmp_path / "dump").split("First run ")[1])
+    if has_other_table:
+        node.sql("CREATE TABLE other (n BIGINT)")
+    said = refusal(node, "load", tmp_path / "dump")
+    assert ("--keep-producers" in said) == has_other_table
+    node.sql(said.split("First run ")[1])
     run(node, "load", tmp_path / "dump")
     with Producer(node, "t", "ahead") as producer:
         producer.write(2, {"n": [2]})
@@ -496,7 +503,7 @@ def test_a_producer_that_waits_for_a_restore_keeps_its_own_record(cluster, tmp_p
     write_dump(tmp_path, {name: 1}, t=["unreadable"])
     with Producer(node, "other", name) as producer:
         acks = [producer.write(seq, {"n": [seq]}) for seq in (1, 2)]
-        refusal(node, "load", tmp_path)
+        refusal(node, "load", tmp_path, "--keep-producers")
         with expect_status("ABORTED"):
             producer.ack()
     with Producer(node, "other", name) as producer:
@@ -507,7 +514,7 @@ def test_a_producer_that_waits_for_a_restore_keeps_its_own_record(cluster, tmp_p
         node.sql(GIVE_UP)
     else:
         write_dump(tmp_path, {name: 1}, t=[1])
-        run(node, "load", tmp_path)
+        run(node, "load", tmp_path, "--keep-producers")
     with Producer(node, "other", name) as producer:
         assert producer.last_saved()["seq"] == (0 if is_given_up else 2)
         assert [producer.write(seq, {"n": [seq]})["duplicate"] for seq in (1, 2, 3)] == [not is_given_up] * 2 + [False]

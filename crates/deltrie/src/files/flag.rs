@@ -15,20 +15,26 @@ pub struct Register {
 impl Register {
     pub async fn read(client: &mut Client, series: String) -> Result<Self> {
         let mut register = Self { series, marks: 0, value: None };
-        while let value @ 1.. = client.last_saved(&register.next_mark()).await? {
-            (register.marks, register.value) = (register.marks + 1, Some(value));
+        // The marks have no gaps, so a long series is searched by steps that double, and start again where one misses.
+        let mut step = 1;
+        loop {
+            match client.last_saved(&register.mark(register.marks + step - 1)).await? {
+                0 if step == 1 => break,
+                0 => step = 1,
+                value => (register.marks, register.value, step) = (register.marks + step, Some(value), step * 2),
+            }
         }
         Ok(register)
     }
 
     pub async fn write(&mut self, client: &mut Client, value: u64) -> Result<()> {
-        client.restore_producers(&[(self.next_mark().as_str(), value)].into(), true).await?;
+        client.restore_producers(&[(self.mark(self.marks).as_str(), value)].into(), true).await?;
         (self.marks, self.value) = (self.marks + 1, Some(value));
         Ok(())
     }
 
-    fn next_mark(&self) -> String {
-        first_producer(&format!("{} {}", self.series, self.marks))
+    fn mark(&self, place: u64) -> String {
+        first_producer(&format!("{} {place}", self.series))
     }
 }
 

@@ -4,24 +4,28 @@
 //! of the table. Another checksum under a used label is refused, since only the user knows whether that file is new. It is
 //! taken only where it can double nothing: beside all the label's other files, or in an empty table.
 //!
+//! A file also counts under its own name, and a link under its target's, whatever label its rows are sent by.
+//!
 //! All this is kept in *marks*: producers whose numbers are set once.
 
 pub mod earlier;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::Definition;
+use super::cuts::Cuts;
 use super::digest::checksum;
 use super::folders::Input;
 use super::options::Options;
-use super::read;
+use super::read::{self, Parts};
 use super::restore::set_numbers;
+use super::{Definition, send};
 
 /// Begins the names of the marks whose numbers a dump keeps.
 pub const LABEL: &str = "label ";
@@ -29,42 +33,64 @@ pub const LABEL: &str = "label ";
 /// One of a run's files.
 pub struct File {
     pub input: Input,
-    label: String,
     /// The label that it has by default.
     name: String,
     checksum: String,
-    /// A hash of its label, its checksum and all else that decides its rows.
-    id: u128,
-    /// What `id` is under the default label.
-    named_id: u128,
+    /// What its rows are sent by.
+    load: Load,
+    /// What it would be by its name and its target's, where those are not its label.
+    aliases: Vec<Load>,
+    is_labelled: bool,
     /// From before its checksum was taken.
     stamp: (u64, SystemTime),
 }
+
+/// A file under one label.
+struct Load {
+    label: String,
+    /// A hash of the label, the file's checksum and all else that decides its rows.
+    id: u128,
+}
+
+impl Load {
+    /// Tells it from the label's other files. A mark's number is above zero and below 2^63.
+    fn number(&self) -> u64 {
+        (self.id as u64 >> 1).max(1)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it was changed while it was being read")]
+pub struct Rewritten;
 
 /// Reads each file once. Two files of one run are two loads, however alike they are.
 pub fn files(inputs: Vec<Input>, label: Option<&str>, options: &Options) -> Result<Vec<File>> {
     let mut alike = HashMap::new();
     let mut identify = |input: &Input| {
         read::require_plain(&input.path)?;
-        let (stamp, checksum, real) = (stamp(&input.path)?, checksum(&input.path)?, input.path.canonicalize()?);
+        let (stamp, checksum, real) =
+            (stamp(input.path.metadata()?)?, checksum(&input.path)?, input.path.canonicalize()?);
         // `/dev/stdin` stands for any file.
         let named = if input.path.starts_with("/dev") { &real } else { &input.path };
         let folders = input.partitions.iter().rev();
-        let mut name =
+        let folders =
             String::from_iter(folders.map(|it| format!("{}={}/", it.column, it.value.as_deref().unwrap_or(""))));
-        name += &named.file_name().unwrap_or_default().to_string_lossy();
-        let mut id = |label: &str| {
+        let [name, target] =
+            [named, &real].map(|path| folders.clone() + &path.file_name().unwrap_or_default().to_string_lossy());
+        let mut under = |label: &str| {
             let content = serde_json::to_string(&(label, partition(input), &checksum, options.reading()))?;
             let twins = twins_before(alike.entry(content.clone()).or_default(), &real);
-            anyhow::Ok(xxh3_128(format!("{content} {twins}").as_bytes()))
+            anyhow::Ok(Load { label: label.to_owned(), id: xxh3_128(format!("{content} {twins}").as_bytes()) })
         };
-        let label = label.unwrap_or(&name).to_owned();
-        anyhow::Ok((id(&label)?, id(&name)?, label, name, checksum, stamp))
+        let load = under(label.unwrap_or(&name))?;
+        let aliases = BTreeSet::from([&*name, &*target]).into_iter().filter(|alias| *alias != load.label);
+        let aliases = aliases.map(under).collect::<Result<_>>()?;
+        anyhow::Ok((load, aliases, name, checksum, stamp))
     };
     let file = |input: Input| {
-        let (id, named_id, label, name, checksum, stamp) =
+        let (load, aliases, name, checksum, stamp) =
             identify(&input).with_context(|| format!("cannot load {}", input.path.display()))?;
-        Ok(File { input, label, name, checksum, id, named_id, stamp })
+        Ok(File { input, name, checksum, load, aliases, is_labelled: label.is_some(), stamp })
     };
     inputs.into_iter().map(file).collect()
 }
@@ -72,7 +98,7 @@ pub fn files(inputs: Vec<Input>, label: Option<&str>, options: &Options) -> Resu
 impl File {
     /// The name under which its rows are sent.
     pub fn load_name(&self, table: &Definition) -> String {
-        table.load_name(&format!("rows {:032x}", self.id))
+        load_name(table, &self.load.label, self.load.number())
     }
 
     /// The refusal of a file whose rows may be in the table. The label that it advises is one that no other bytes are given.
@@ -80,23 +106,33 @@ impl File {
         anyhow!(
             "{why}, so this added nothing. If its rows are new, or once you have deleted those that are in, load this file \
              alone with --label {}",
-            quoted(&format!("{}@{:08x}", self.name, self.id as u32))
+            quoted(&format!("{}@{:08x}", self.name, self.load.id as u32))
         )
-    }
-
-    pub fn label_is_taken(&self) -> anyhow::Error {
-        self.may_double(&format!("the label {} was used for other bytes or options", quoted(&self.label)))
     }
 
     /// Its checksum says nothing of rows that were read after a change.
     pub fn require_unchanged(&self) -> Result<()> {
-        ensure!(stamp(&self.input.path)? == self.stamp, "it was changed while it was being read");
+        ensure!(stamp(self.input.path.metadata()?)? == self.stamp, Rewritten);
         Ok(())
     }
 
-    /// A mark's number is above zero and below 2^63. This one only lets a file in beside another, and never passes it over.
-    fn number(&self) -> u64 {
-        (self.id as u64 >> 1).max(1)
+    /// Ends `parts`, which have the file open, before the first that was read after a change. Another file may take its path.
+    pub fn while_unchanged(&self, parts: Parts) -> Result<Parts> {
+        let (opened, first) = (std::fs::File::open(&self.input.path)?, self.stamp);
+        self.require_unchanged()?;
+        Ok(Box::new(parts.map(move |part| {
+            ensure!(stamp(opened.metadata()?)? == first, Rewritten);
+            part
+        })))
+    }
+
+    fn loads(&self) -> impl Iterator<Item = &Load> {
+        [&self.load].into_iter().chain(&self.aliases)
+    }
+
+    /// Those that can keep it out. A label that the user gave is their word that its rows are new.
+    fn binding_loads(&self) -> impl Iterator<Item = &Load> {
+        self.loads().take(if self.is_labelled { 1 } else { usize::MAX })
     }
 }
 
@@ -119,54 +155,99 @@ struct Series {
 
 impl<'a> Labels<'a> {
     pub async fn of(client: Client, table: &'a Definition, files: &[File]) -> Result<Self> {
-        let mut labels = Self { client, table, own: files.iter().map(File::number).collect(), series: HashMap::new() };
-        for label in HashSet::<&str>::from_iter(files.iter().map(|file| &*file.label)) {
+        let loads = || files.iter().flat_map(File::loads);
+        let mut labels = Self { client, table, own: loads().map(Load::number).collect(), series: HashMap::new() };
+        for label in HashSet::<&str>::from_iter(loads().map(|load| &*load.label)) {
             labels.catch_up(label).await?;
         }
         Ok(labels)
     }
 
-    /// For a table that has been found empty since the labels were read: their other files can't be doubled.
-    pub async fn release(&mut self) -> Result<()> {
-        let table = self.table;
-        let marks = self.series.iter_mut().flat_map(|(label, series)| {
-            series.others.drain(..).map(move |place| (mark(table, label, place, "gone"), 1))
-        });
-        set_numbers(&mut self.client, &marks.collect(), true).await.map(drop)
-    }
-
-    /// Whether other bytes have the file's label, and it has not been let in beside them.
-    pub fn is_taken(&self, file: &File) -> bool {
-        let series = &self.series[&file.label];
-        !series.others.is_empty() && !series.numbers.contains(&file.number())
-    }
-
-    /// Gives the file its label, unless that [is taken](Self::is_taken). Of two runs that ask at once, one gets it.
-    pub async fn claim(&mut self, file: &File) -> Result<bool> {
-        while !self.series[&file.label].numbers.contains(&file.number()) {
-            if self.is_taken(file) {
-                return Ok(false);
+    /// For a table that was empty after `time`: the other files can't be doubled, but for those whose rows were yet to come.
+    pub async fn release(&mut self, time: u64) -> Result<()> {
+        let (client, mut marks) = (&mut self.client, BTreeMap::new());
+        for (label, series) in &mut self.series {
+            for place in std::mem::take(&mut series.others) {
+                let load = load_name(self.table, label, series.numbers[place]);
+                let is_gone = match client.last_batch(&send::first_producer(&load)).await? {
+                    Some((_, loaded_at)) => loaded_at <= time,
+                    None => Cuts::read(client, &load).await?.is_none(),
+                };
+                if is_gone {
+                    marks.insert(mark(self.table, label, place, "gone"), 1);
+                } else {
+                    series.others.push(place);
+                }
             }
-            let next = mark(self.table, &file.label, self.series[&file.label].numbers.len(), "used");
-            set_numbers(&mut self.client, &[(next, file.number())].into(), true).await?;
-            self.catch_up(&file.label).await?;
         }
-        Ok(true)
+        set_numbers(client, &marks, true).await.map(drop)
+    }
+
+    /// Fails if other bytes have the file's label, and it has not been let in beside them.
+    pub fn require_free(&self, file: &File) -> Result<()> {
+        let is_taken = |load: &&Load| !self.series[&load.label].others.is_empty() && !self.has(load);
+        let Some(Load { label, .. }) = file.binding_loads().find(is_taken) else { return Ok(()) };
+        Err(file.may_double(&format!("the label {} was used for other bytes or options", quoted(label))))
+    }
+
+    /// For a file that is not finished and has not begun by its label. Fails if it has by another, which alone can go on.
+    pub async fn require_not_begun(&mut self, file: &File) -> Result<()> {
+        for load in file.binding_loads() {
+            let (rows, aliased) = (load_name(self.table, &load.label, load.number()), self.fact("aliased", load));
+            ensure!(
+                self.client.last_saved(&aliased).await? == 0
+                    && (load.id == file.load.id || send::saved_batches(&mut self.client, &rows).await? == 0),
+                file.may_double("a load of it by another label or name is unfinished, and must be run again as it was")
+            );
+        }
+        Ok(())
+    }
+
+    /// Gives the file its labels, if they [are free](Self::require_free). Of two runs that ask at once, one gets them.
+    pub async fn claim(&mut self, file: &File) -> Result<()> {
+        self.enter(file, true).await
+    }
+
+    /// For a file whose rows are in, whatever else has its labels.
+    pub async fn record(&mut self, file: &File) -> Result<()> {
+        self.enter(file, false).await
+    }
+
+    async fn enter(&mut self, file: &File, must_be_free: bool) -> Result<()> {
+        while let Some(load) = file.loads().find(|load| !self.has(load)) {
+            if must_be_free {
+                self.require_free(file)?;
+            }
+            let next = mark(self.table, &load.label, self.series[&load.label].numbers.len(), "used");
+            set_numbers(&mut self.client, &[(next, load.number())].into(), true).await?;
+            self.catch_up(&load.label).await?;
+        }
+        let marks = file.aliases.iter().map(|alias| (self.fact("aliased", alias), 1)).collect();
+        set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
 
     /// If all of the file has been loaded, since when that is known.
     pub async fn finished_at(&mut self, file: &File) -> Result<Option<u64>> {
-        Ok(self.client.last_batch(&self.done(file.id)).await?.map(|(_, time)| time))
+        for load in file.binding_loads() {
+            if let Some((_, time)) = self.client.last_batch(&self.fact("done", load)).await? {
+                return Ok(Some(time));
+            }
+        }
+        Ok(None)
     }
 
-    /// A file that was given a label counts as loaded under its name too, so that its folder can be loaded again.
+    /// It counts as loaded under its aliases too, so that its folder can be loaded again.
     pub async fn finish(&mut self, file: &File) -> Result<()> {
-        let marks = [file.id, file.named_id].map(|id| (self.done(id), 1));
-        set_numbers(&mut self.client, &marks.into(), true).await.map(drop)
+        let marks = file.loads().map(|load| (self.fact("done", load), 1)).collect();
+        set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
 
-    fn done(&self, id: u128) -> String {
-        self.table.mark(&format!("{LABEL}done {id:032x}"))
+    fn has(&self, load: &Load) -> bool {
+        self.series[&load.label].numbers.contains(&load.number())
+    }
+
+    fn fact(&self, fact: &str, load: &Load) -> String {
+        self.table.mark(&format!("{LABEL}{fact} {:032x}", load.id))
     }
 
     async fn catch_up(&mut self, label: &str) -> Result<()> {
@@ -187,6 +268,11 @@ fn mark(table: &Definition, label: &str, place: usize, fact: &str) -> String {
     table.mark(&format!("{LABEL}{:032x} {place} {fact}", xxh3_128(label.as_bytes())))
 }
 
+/// It follows from a label's mark, so that a run can tell how far another's file has come.
+fn load_name(table: &Definition, label: &str, number: u64) -> String {
+    table.load_name(&format!("rows {:016x}{number:016x}", xxh3_64(label.as_bytes())))
+}
+
 /// How many other files come before `real_path` among those that are `alike`, to which it is added.
 fn twins_before(alike: &mut Vec<PathBuf>, real_path: &Path) -> usize {
     alike.iter().position(|other| other == real_path).unwrap_or_else(|| {
@@ -205,7 +291,6 @@ fn quoted(word: &str) -> String {
     shlex::try_quote(word).map_or_else(|_| word.to_owned(), String::from)
 }
 
-fn stamp(path: &Path) -> Result<(u64, SystemTime)> {
-    let metadata = path.metadata()?;
+fn stamp(metadata: Metadata) -> Result<(u64, SystemTime)> {
     Ok((metadata.len(), metadata.modified()?))
 }

@@ -14,6 +14,7 @@ use node::Time;
 use super::check::check;
 use super::cuts::Cuts;
 use super::fit::Fitter;
+use super::flag::Register;
 use super::folders;
 use super::identity::earlier::Earlier;
 use super::identity::{self, File, Labels};
@@ -38,13 +39,16 @@ pub struct Arguments {
     /// Names the load. The same bytes under it add nothing, and others are refused [default: each file's name]
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
+    /// Restore a dump though some producers are ahead of it, as their later batches went to other tables
+    #[arg(long, conflicts_with = "table")]
+    keep_producers: bool,
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Arguments { paths, table, format, label, options, remote }: Arguments) -> Result<()> {
+pub async fn run(Arguments { paths, table, format, label, keep_producers, options, remote }: Arguments) -> Result<()> {
     for path in &paths {
         let is_folder = path.metadata().with_context(|| format!("cannot find {}", path.display()))?.is_dir();
         match (is_folder, &table) {
@@ -61,7 +65,7 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     let version = remote.version().await?;
     let Some(name) = table else {
         let [dir] = &paths[..] else { bail!("only one dump can be restored at a time") };
-        return restore::dump::run(&cluster, version, dir, &label).await;
+        return restore::dump::run(&cluster, version, dir, &label, keep_producers).await;
     };
     let table = known.iter().find(|it| it.name == name && it.noun.is_none());
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
@@ -72,10 +76,14 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     let earlier = earlier.context("cannot list the loads of earlier releases")?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
     let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
-    if emptied.is_some() {
-        labels.release().await?;
+    let mut last_emptied = Register::read(&mut cluster.client(0), format!("emptied {}", table.oid)).await?;
+    if let Some(time) = emptied {
+        last_emptied.write(&mut cluster.client(0), time).await?;
+        labels.release(time).await?;
     }
-    let mut run = Run { cluster: &cluster, definition: table, options: &options, labels, earlier, emptied };
+    let last_emptied = last_emptied.value;
+    let mut run =
+        Run { cluster: &cluster, definition: table, options: &options, labels, earlier, emptied, last_emptied };
     let mut has_repeat = false;
     for file in &files {
         let path = file.input.path.display();
@@ -108,25 +116,30 @@ struct Run<'a> {
     earlier: Earlier<'a>,
     /// A time at which the table was empty, before this run's files filled it.
     emptied: Option<u64>,
+    /// The last at which any run has found it so. A load from before then can't go on, as its first rows are gone.
+    last_emptied: Option<u64>,
 }
 
 impl Run<'_> {
     /// None if all of the file had been loaded.
     async fn load(&mut self, file: &File) -> Result<Option<Tally>> {
         if let Some(loaded_at) = self.labels.finished_at(file).await? {
-            return self.require_rows(file, loaded_at).await.map(|()| None);
+            return self.require_rows(file, loaded_at, self.emptied).await.map(|()| None);
         }
         if let Some(loaded_at) = self.earlier.finished_at(file).await? {
-            self.labels.claim(file).await?;
-            return self.require_rows(file, loaded_at).await.map(|()| None);
+            self.labels.record(file).await?;
+            return self.require_rows(file, loaded_at, self.emptied).await.map(|()| None);
         }
-        ensure!(!self.labels.is_taken(file), file.label_is_taken());
+        self.labels.require_free(file)?;
 
         let (client, input, options) = (&mut self.cluster.client(0), &file.input, self.options);
         let (table, mut load) = (self.definition.table()?, file.load_name(self.definition));
         // In this order, since a load's cuts are stored before its first batch.
         let (batches, mut cuts) = (send::saved_batches(client, &load).await?, Cuts::read(client, &load).await?);
         ensure!(batches == 0 || cuts.is_some(), file.may_double("a part of it came in with a restore"));
+        if cuts.is_none() && self.emptied.is_none() {
+            self.labels.require_not_begun(file).await?;
+        }
         let before = cuts.iter().flat_map(Cuts::batches).take(batches as usize).sum();
         let sent = Tally { before, batches, ..Tally::default() };
         self.require_rows_of(file, &load).await?;
@@ -151,16 +164,17 @@ impl Run<'_> {
             time::has_retractions(input, &table, options, &first.given, now, outdated).map_err(stopped)?;
         file.require_unchanged().map_err(stopped)?;
         // A file that goes on with an earlier release's load may yet prove to differ from it.
-        if !is_earlier && cuts.is_none() {
-            ensure!(self.labels.claim(file).await?, file.label_is_taken());
-            cuts = Some(own_cuts.store(client, &load).await?);
+        if !is_earlier {
+            // The cuts come first. They tell a run that finds the table empty that this one's rows are yet to come.
+            if cuts.is_none() {
+                cuts = Some(own_cuts.store(client, &load).await?);
+            }
+            self.labels.claim(file).await?;
         }
 
         let options = Options { is_quiet: true, ..options.clone() };
-        let parts = read::without_first(
-            sent.before,
-            read::parts(&input.path, input.format, &input.partitions, &table, &options)?,
-        );
+        let parts = read::parts(&input.path, input.format, &input.partitions, &table, &options)?;
+        let parts = read::without_first(sent.before, file.while_unchanged(parts).map_err(stopped)?);
         let parts = Fitter::new(&input.path, &table, &options, input.partitions.clone()).fit_all(parts);
         let now = time::of_load(self.cluster, &load, &table, needs_one_time).await?;
         let conversion = Conversion {
@@ -177,28 +191,29 @@ impl Run<'_> {
             Err(error) if error.is::<OutOfSequence>() => bail!("another run has loaded more of it. Run this again"),
             outcome => outcome?,
         };
-        file.require_unchanged().context("its rows are in, but may be of two versions of it")?;
-        self.labels.claim(file).await?;
+        if is_earlier {
+            self.labels.record(file).await?;
+        }
         self.labels.finish(file).await?;
         Ok((tally.now > 0).then_some(tally))
     }
 
     async fn require_rows_of(&self, file: &File, load: &str) -> Result<()> {
         match self.cluster.client(0).last_batch(&send::first_producer(load)).await? {
-            Some((_, loaded_at)) => self.require_rows(file, loaded_at).await,
+            Some((_, loaded_at)) => self.require_rows(file, loaded_at, self.last_emptied).await,
             None => Ok(()),
         }
     }
 
     /// Fails if the rows that were loaded at that time are known to be gone, since to go on would report success for them.
-    async fn require_rows(&self, File { input, .. }: &File, loaded_at: u64) -> Result<()> {
+    async fn require_rows(&self, File { input, .. }: &File, loaded_at: u64, emptied: Option<u64>) -> Result<()> {
         let table = self.definition.table()?;
         // The file itself may have removed them.
         let retracts = || {
             let parts = read::parts(&input.path, input.format, &input.partitions, &table, self.options);
             matches!(parts.map(|mut parts| parts.next()), Ok(Some(Ok(it))) if retracts(&it.rows))
         };
-        if (self.emptied >= Some(loaded_at) || is_empty(self.cluster, &table.name).await?) && !retracts() {
+        if (emptied >= Some(loaded_at) || is_empty(self.cluster, &table.name).await?) && !retracts() {
             bail!(
                 "it was loaded before, so this added nothing, but \"{}\" has been emptied since. {AGAIN}",
                 table.name

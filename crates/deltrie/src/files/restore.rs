@@ -36,6 +36,8 @@ pub struct Contents<'a> {
     pub version: Option<Version>,
     /// Each producer's last number.
     pub numbers: BTreeMap<String, u64>,
+    /// The user's word that the later batches of those that are ahead went to other tables.
+    pub keeps_producers: bool,
     /// Tells the producers that bring these rows from those of any other restore.
     pub identity: u128,
     pub source: Source<'a>,
@@ -74,7 +76,7 @@ pub fn require_version(saved: Option<Version>, own: Version) -> Result<()> {
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
-    let Contents { relations, version, numbers, identity, ref source } = contents;
+    let Contents { relations, version, numbers, keeps_producers, identity, ref source } = contents;
     let noun = source.noun();
     for Definition { name, .. } in relations.iter().filter(|relation| relation.is_set_aside) {
         remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
@@ -178,9 +180,14 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         bail!(has_foreign_rows(table, source));
     }
     // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
-    // With no other table to have gone to, a producer's later batches are lost unless it sends them again.
-    let may_be_ahead = was_read_back || has_other_tables;
-    check_numbers(&numbers, &found, may_be_ahead).context(PRODUCERS_FAILED)?;
+    // A producer's record does not say where its later batches went. If to these tables, it must send them again.
+    let may_be_ahead = was_read_back || keeps_producers;
+    let is_ahead = |(name, dumped): (&String, &u64)| found.get(name).is_some_and(|(last, _)| last > dumped);
+    let hint = match has_other_tables && !may_be_ahead && numbers.iter().any(is_ahead) {
+        true => " (--keep-producers lets in those whose later batches all went to other tables)",
+        false => "",
+    };
+    check_numbers(&numbers, &found, may_be_ahead).with_context(|| format!("{PRODUCERS_FAILED}{hint}"))?;
     for (name, dumped) in &numbers {
         if let Some((last, _)) = found.get(name).filter(|(last, _)| last > dumped) {
             let name = spelled(name);

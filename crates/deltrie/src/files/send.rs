@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 
 use super::cuts::Cuts;
 use super::digest::Digest;
+use super::identity::Rewritten;
 use super::load::retracts;
 use super::read::{Part, Parts};
 use super::{Definition, counted, exact, progress_bar};
@@ -303,6 +304,12 @@ pub fn stopped(error: anyhow::Error) -> anyhow::Error {
 fn stopped_after(error: anyhow::Error, sent: Tally) -> anyhow::Error {
     let message = match sent.before + sent.now {
         0 => format!("{error:#}. This run loaded nothing of it"),
+        rows if error.is::<Rewritten>() => {
+            format!(
+                "{error:#}. The first {} rows are in, and only the file as it was can finish them",
+                HumanCount(rows)
+            )
+        }
         rows => format!("{error:#}. The first {} rows are in; correct the rest, and run this again", HumanCount(rows)),
     };
     anyhow!(Stopped(message))

@@ -54,8 +54,11 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let mut definitions = Vec::from_iter(relations.iter().map(definition));
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
-    let restored =
-        restore(&cluster, Contents { relations: definitions, version, numbers: producers, identity, source }).await?;
+    let restored = restore(
+        &cluster,
+        Contents { relations: definitions, version, numbers: producers, keeps_producers: false, identity, source },
+    )
+    .await?;
     // A run that follows a finished one must not bring back what has been revoked or dropped since.
     if restored.is_repeat {
         say!("This backup was restored here before, so users, rights, sources and sinks stay as they are.");

@@ -66,7 +66,7 @@ impl<'a> Earlier<'a> {
             let content = xxh3_128(&serde_json::to_vec(&(label, partition(input), checksum, options.reading()))?);
             let key = format!("{:?} {content:032x}", input.path.file_name());
             let twins = twins_before(alike.entry(key.clone()).or_default(), &input.path.canonicalize()?);
-            earlier.keys.insert(file.id, format!("{:032x}", xxh3_128(format!("{key} {twins}").as_bytes())));
+            earlier.keys.insert(file.load.id, format!("{:032x}", xxh3_128(format!("{key} {twins}").as_bytes())));
             if let Some((number, _)) = earlier.mark("file", file).await? {
                 earlier.claim(format!("{number:016x}"));
             }
@@ -81,7 +81,7 @@ impl<'a> Earlier<'a> {
 
     /// The load that the file must go on with, if any. Fails if that can't be told, though its rows may be in the table.
     pub async fn load_of(&mut self, file: &File, first: &FirstRow, is_table_empty: bool) -> Result<Option<String>> {
-        if !self.keys.contains_key(&file.id) {
+        if !self.keys.contains_key(&file.load.id) {
             return Ok(None);
         }
         if let Some((number, _)) = self.mark("file", file).await? {
@@ -152,7 +152,7 @@ impl<'a> Earlier<'a> {
     }
 
     async fn mark(&mut self, kind: &str, file: &File) -> Result<Option<(u64, u64)>> {
-        let Some(key) = self.keys.get(&file.id) else { return Ok(None) };
+        let Some(key) = self.keys.get(&file.load.id) else { return Ok(None) };
         self.client.last_batch(&self.table.mark(&format!("{kind} {key}"))).await
     }
 }

@@ -13,7 +13,13 @@ use crate::files::{Definition, Manifest};
 use crate::output::{remark, say};
 
 /// Restores the dump in `dir`.
-pub async fn run(cluster: &Cluster, own_version: repr::Version, dir: &Path, label: &str) -> Result<()> {
+pub async fn run(
+    cluster: &Cluster,
+    own_version: repr::Version,
+    dir: &Path,
+    label: &str,
+    keeps_producers: bool,
+) -> Result<()> {
     let Manifest { relations, time, version, checksums, producers, lacks, .. } = manifest(dir)?;
     super::require_version(version, own_version)?;
     for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
@@ -46,8 +52,11 @@ pub async fn run(cluster: &Cluster, own_version: repr::Version, dir: &Path, labe
     }
     let identity = xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes());
     let numbers = producers.unwrap_or_default();
-    let restored =
-        restore(cluster, Contents { relations, version, numbers, identity, source: Source::Dump(dir) }).await?;
+    let restored = restore(
+        cluster,
+        Contents { relations, version, numbers, keeps_producers, identity, source: Source::Dump(dir) },
+    )
+    .await?;
     restored.finish(&mut cluster.client(0)).await?;
     report_lacks(&lacks);
     say!("Restored the dump of time {time}.");
