@@ -39,3 +39,18 @@ That is not enough: `TRUNCATE` in the creating transaction keeps the file, and t
 
 Such queries fail during a reload, and subscribers must resume. `CREATE SOURCE` and `RELOAD` return only after catching up. A source that is paused, or can't connect, is only late, as any source is by some
 amount, and nothing is refused.
+
+## An independent check, by a model
+
+Two faults were found and mended.
+
+- **The proof of a birth was wrong.** The log lacks `cmin`, so after a crash, and on a standby, it is 0 in every replayed row. A table that was made, filled and attached in one transaction then passed for born, and its rows
+  were lost. See [905](905-when-does-the-catalog-prove-a-partitions-birth.md).
+- **A view that was replaced during a standstill** by one that reads the source gave its subscriber that one time, with the false alert.
+
+These held:
+
+- Two sources, on PostgreSQL 15 and 18, with overlapping reloads under a view that joins them, while the first one's node was killed, was paused, and all three nodes restarted. Every node refused the view until both had caught up.
+  A sink, whose table had a check for the false rows, never wrote one. Nor did a subscriber that resumed from before the kill and the pause get one.
+- 20 histories on each of 15 and 18, made while the source was paused, of `PARTITION OF` beside `DROP`, `DETACH` (concurrently too), `ATTACH`, `TRUNCATE`, `SET UNLOGGED`, rows in the same transaction, new columns,
+  subpartitions, an altered publication, and `VACUUM FULL` of the catalog. All ended equal to the upstream, 18 by a reload.

@@ -28,3 +28,11 @@ Without `sslrootcert` we trust the system's authorities, where libpq looks in th
 ## The other connections
 
 Kafka uses TLS whenever it has a password, and its library checks the chain and the name. The schema registry and S3 are reached in the clear only by an address that says `http`, and their clients check both. This was read, not tested anew.
+
+## An independent check, by a model
+
+156 more combinations were compared with `psql`: 12 certificates by 9 hosts, and chains through an intermediate that is or is not an authority, is or is not sent, and is or is not trusted, to a leaf that has or has not expired.
+All 48 with chains agreed, and 100 of the other 108.
+
+- In three we refused what libpq takes, since OpenSSL has narrower wildcards: `*.test` for `db.test`, `*.db.test` for `a_b.db.test`, and `*.0.0.1` for an address. The first two are mended. The third stays refused.
+- In five the host began with a dot, which OpenSSL takes for any name beneath it. Such a host can only be reached with `hostaddr`, and the authority is still checked. That was left.

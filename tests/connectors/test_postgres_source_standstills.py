@@ -104,6 +104,23 @@ def test_a_subscriber_fails_meanwhile_and_resumes_with_the_difference(source, ch
     assert [changes for changes in heard if changes] == [{(2,): -1}, {(2,): 1}, {(2,): -1}, {(3,): 1}]
 
 
+def test_a_view_that_is_replaced_meanwhile_by_one_that_reads_more_gives_its_subscriber_no_such_time(source):
+    node, view = source.node, "CREATE OR REPLACE MATERIALIZED VIEW v WITH (retain = '10 minutes') AS"
+    node.sql(f"{view} SELECT id FROM billed WHERE id = 2")
+    began, heard = read(node, "SELECT * FROM v")[0], []
+    with Subscriber(node, "SELECT * FROM v", after=began) as live, snapshot_held_up(source):
+        arrive_and_bill(source)
+        node.sql(f"{view} {BILLED_EARLY}")
+        with expect_status("FAILED_PRECONDITION", "can't be read together"):
+            while True:
+                assert not live.next()
+    end = now(node)
+    with Subscriber(node, "SELECT * FROM v", after=live.time) as resumed:
+        while resumed.time < end:
+            heard.append(resumed.next())
+    assert [changes for changes in heard if changes] == [{(2,): -1}]
+
+
 def test_sinks_wait_and_go_on_by_themselves(source, broker):
     node, upstream, topic = source.node, source.upstream, broker.topic()
     upstream.sql("CREATE TABLE alerts (id int PRIMARY KEY CHECK (id <> 1))")

@@ -292,3 +292,22 @@ def test_a_new_partition_costs_no_snapshot_if_the_log_has_all_its_rows(cluster, 
     while_paused(source, *transactions)
     source.check_equal()
     assert (reloads(cluster) == before) == is_harmless
+
+
+@pytest.mark.parametrize("version", [15, 18])
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_a_partition_that_was_filled_and_attached_does_not_pass_for_new_after_a_crash(start_cluster, version, is_prepared):
+    """Replaying the log gives all rows of the catalog the same number of a command."""
+    node, attach = start_cluster(nodes=1, flags=["--copies", 1])[0], f"CREATE TABLE new (LIKE t); {FILL}; {ATTACH_NEW}"
+    with Upstream(version, max_prepared_transactions=1) as upstream:
+        source = Following(node, upstream).create("CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)", VIA_ROOT)
+        source.catch_up()
+        with source.paused():
+            upstream.sql(f"BEGIN; {attach}; PREPARE TRANSACTION 'p'" if is_prepared else attach)
+            upstream.crash()
+            upstream.start()
+        if is_prepared:
+            source.catch_up()
+            upstream.sql("COMMIT PREPARED 'p'")
+        source.check_equal()
+        assert node.sql("SELECT * FROM shop.t") == [(2,)]

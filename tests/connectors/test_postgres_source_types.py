@@ -104,7 +104,40 @@ def test_nothing_goes_by_the_order_of_a_stored_types_text(db, query):
             db.execute(statement)
 
 
-def test_a_source_whose_columns_were_saved_as_text_goes_on_and_so_does_a_view_that_sorts_a_stored_type(source, tmp_path):
+@pytest.mark.parametrize(
+    "search",
+    ["fees @> '{9}'", "fees <@ '{9}'", "fees && '{9}'", "array_position(fees, '9')", "array_positions(fees, fee)"]
+    + ["array_remove(fees, '9')", "array_replace(fees, '9', NULL)"],
+)
+def test_nothing_looks_for_a_stored_type_by_its_text(db, search):
+    db.execute("CREATE TABLE t (fee MONEY, fees MONEY[]); INSERT INTO t VALUES ('9', '{$9.00,NULL}')")
+    for statement in ["", "CREATE VIEW w AS", "CREATE MATERIALIZED VIEW w AS"]:
+        with pytest.raises(psycopg.errors.UndefinedFunction, match="equality operator"):
+            db.execute(f"{statement} SELECT {search} FROM t")
+    assert db.execute("SELECT array_remove(fees, NULL)::text FROM t").fetchall() == [("{$9.00}",)]
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        "most MONEY GENERATED ALWAYS AS (greatest(fee, '$50')) STORED",
+        "most MONEY DEFAULT greatest('$9'::money, '$100')",
+        "n INT CHECK (greatest(fee, '$50')::text = '$50')",
+    ],
+)
+def test_nor_does_a_tables_definition_go_by_that_order(db, column):
+    with pytest.raises(psycopg.Error, match="ordering operator"):
+        db.execute(f"CREATE TABLE t (fee MONEY, {column})")
+    db.execute("CREATE TABLE t (fee MONEY)")
+    with pytest.raises(psycopg.Error, match="ordering operator"):
+        db.execute(f"ALTER TABLE t ADD {column}")
+    db.execute(f"EDITION 2 CREATE TABLE restored (fee MONEY, {column})")
+    db.execute("ALTER TABLE restored ADD note TEXT")
+
+
+def test_a_source_whose_columns_were_saved_as_text_goes_on_and_so_does_a_view_that_sorts_a_stored_type(
+    source, start_cluster, tmp_path
+):
     with tarfile.open(ROOT / "tests/samples/stored-types.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     node = source.node
@@ -115,3 +148,22 @@ def test_a_source_whose_columns_were_saved_as_text_goes_on_and_so_does_a_view_th
     node.sql("ALTER SOURCE shop RELOAD")
     source.upstream.sql("INSERT INTO t SELECT 2, fee, tags, p FROM t")
     source.check_equal("SELECT id, fee::text, tags::text, p::text FROM {} ORDER BY 1")
+
+    for query in ["id FROM shop.t WHERE fee > '50'", "max(f) FROM (SELECT fee AS f FROM shop.t) s", "upper(tags) FROM shop.t"]:
+        with pytest.raises(psycopg.errors.UndefinedFunction):
+            node.sql(f"SELECT {query}")
+        with pytest.raises(psycopg.errors.UndefinedFunction, match="create it again"):
+            node.sql(f"CREATE MATERIALIZED VIEW v AS SELECT {query}")
+    with pytest.raises(psycopg.errors.DatatypeMismatch, match="column::text"):
+        node.sql("CREATE VIEW v AS SELECT * FROM shop.t")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT id, fee::text FROM shop.t")
+    assert node.sql("SELECT * FROM v WHERE id = 2") == [(2, "$9.00")]
+    assert node.sql("SELECT * FROM shop.t WHERE id = 2") == [(2, "$9.00", '"a"=>"b"', "(1,a)")]
+    assert node.sql("SELECT * FROM shouted") == [("(1,A)",)] * 2
+    for command, back in [("backup", "restore"), ("dump", "load")]:
+        other = start_cluster(f"from-{command}", nodes=1, flags=["--copies", 1])[0]
+        deltrie(command, tmp_path / f"new-{command}", "--at", node.address).check_returncode()
+        restored = deltrie(back, tmp_path / f"new-{command}", "--at", other.address)
+        assert restored.returncode == 0, restored.stderr
+        for query in ["SELECT * FROM shop.t ORDER BY id", "SELECT * FROM shouted", "SELECT * FROM first"]:
+            assert other.sql(query) == node.sql(query)

@@ -91,6 +91,15 @@ def test_each_mode_checks_what_it_does_in_libpq(source, subject, other_names, na
     assert check_agrees_with_libpq(source, urls) == 2 + names_that_fit
 
 
+def test_a_wildcard_stands_for_any_one_label(source):
+    upstream = source.upstream
+    issue(upstream, "server", "db", "DNS:*.db.test,DNS:*.internal")
+    turn_tls_on(upstream)
+    hosts = ["a.db.test", "a_b.db.test", "db.internal", "b.a.db.test", "db.test", "internal"]
+    options = f"?hostaddr={HOST}&sslmode=verify-full&sslrootcert={upstream.folder}/root.crt"
+    assert check_agrees_with_libpq(source, [upstream.url.replace(HOST, host) + options for host in hosts]) == 3
+
+
 def test_a_server_may_be_its_own_authority_and_may_ask_for_our_certificate(source):
     upstream, folder = source.upstream, source.upstream.folder
     sign_itself(upstream, "server", "localhost")

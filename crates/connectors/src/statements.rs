@@ -201,6 +201,7 @@ impl Execution<'_> {
             reloads: 0,
             is_behind: false,
             standstills: Vec::new(),
+            stored_as_text: BTreeMap::new(),
             unreadable: BTreeMap::new(),
         })?;
         Ok(Altered { notices, ..changed_to(catalog) })

@@ -38,6 +38,7 @@ mod select;
 mod sequence;
 mod session_window;
 mod set_function;
+mod stored;
 mod subquery;
 mod table_function;
 mod text;
@@ -121,6 +122,8 @@ pub struct Binder<'a> {
     pub asked_for_zone: bool,
     /// Why the definition may be restored, but not made anew.
     pub objection: Option<Error>,
+    /// Whether it binds a new view only to find one.
+    is_trial: bool,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
     /// Whether every plain view is a barrier.
@@ -169,6 +172,7 @@ impl<'a> Binder<'a> {
             zones: zoned::Zones::default(),
             asked_for_zone: false,
             objection: None,
+            is_trial: false,
             computes_unbuilt_views: session.is_some(),
             has_barriers: false,
             drawn_constants: 0,

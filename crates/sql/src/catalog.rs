@@ -328,7 +328,13 @@ impl Catalog {
             .try_for_each(|after| after.check_room_for_labels(self))?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
         let created = altered.catalog.as_ref().zip(altered.created).and_then(|(after, id)| after.by_id(id));
-        created.filter(|_| !statement.is_restored).and_then(|view| view.objection.clone()).map_or(Ok(()), Err)?;
+        // A table that was saved with such an expression can still be altered.
+        let had_one =
+            |it: &Relation| it.is_table() && self.current(it.lineage).is_some_and(|old| old.objection.is_some());
+        created
+            .filter(|it| !statement.is_restored && !had_one(it))
+            .and_then(|it| it.objection.clone())
+            .map_or(Ok(()), Err)?;
         Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }
 

@@ -150,8 +150,8 @@ impl Tls {
     }
 }
 
-/// Whether it has `host` where libpq looks and OpenSSL does not: as its common name, if it has no other name of that kind, or as
-/// an address among its DNS names.
+/// Whether it has `host` where libpq looks and OpenSSL does not: as its common name, if it has no other name of that kind, as
+/// an address among its DNS names, or under a wildcard that OpenSSL finds too wide or keeps from a label with an underscore.
 fn names_the_old_way(certificate: &X509Ref, host: &str) -> bool {
     let is_address = host.parse::<IpAddr>().is_ok();
     let wildcard = host.find('.').filter(|_| !is_address).map(|dot| format!("*{}", &host[dot..]));
@@ -162,7 +162,7 @@ fn names_the_old_way(certificate: &X509Ref, host: &str) -> bool {
         others.iter().any(|it| if is_address { it.ipaddress().is_some() } else { it.dnsname().is_some() });
     let common = certificate.subject_name().entries_by_nid(Nid::COMMONNAME).next().filter(|_| !has_its_kind);
     common.is_some_and(|it| fits(it.data().as_slice()))
-        || is_address && others.iter().filter_map(|it| it.dnsname()).any(|name| fits(name.as_bytes()))
+        || others.iter().filter_map(|it| it.dnsname()).any(|name| fits(name.as_bytes()))
 }
 
 fn unusable(parameter: &str, file: &Path) -> Refusal {

@@ -306,7 +306,8 @@ impl Subscription {
                         deadline::next_part();
                     }
                 }
-                if let Some(time) = leap.map(|leap| leap.end) {
+                if let Some(end) = leap.map(|leap| leap.end) {
+                    let time = self.first_in_step(&catalog, end, committed)?;
                     let old = (self.scan.clone(), std::mem::replace(&mut position, time));
                     self.switch(&catalog, time)?;
                     let rows = versions::difference(&self.serving, old, (self.scan.clone(), time));
@@ -322,6 +323,17 @@ impl Subscription {
             }
         };
         changes.boxed()
+    }
+
+    /// The first tick from `time` on at which the versions of that tick are in step. A new one may read more than the last.
+    fn first_in_step(&self, catalog: &sql::Catalog, mut time: Time, committed: Time) -> Result<Time> {
+        loop {
+            let (_, named) = versions::at_time(catalog, &self.scan, &self.named, time)?;
+            match catalog.end_of_all(&named, time, committed)? {
+                end if end == time => return Ok(time),
+                end => time = end,
+            }
+        }
     }
 
     /// Goes on with the versions that `time` has brought.

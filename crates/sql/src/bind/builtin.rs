@@ -66,6 +66,7 @@ impl Binder<'_> {
         let Some((function, item)) = fitting.find(|(function, _)| self.gate.has(function.since)) else {
             return Ok(None);
         };
+        self.check_search(name, args, &item)?;
         let resolved = |declared: Type| match declared {
             Type::Is(data_type) => Some(data_type.clone()),
             Type::ArrayOf(item) => Some(item.clone().array()),

@@ -250,7 +250,7 @@ impl<'a> Binder<'a> {
     pub(super) fn relation_named(&mut self, name: &ast::ObjectName, site: Site) -> Result<Bound> {
         let unknown = |_| Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         let (catalog, written) = (self.catalog, WrittenName::of(name).map_err(unknown)?);
-        self.rows_of(&written, site, |names| catalog.relation_on(&written, &names.path), Self::relation)
+        self.rows_of(&written, site, |names| catalog.relation_on(&written, &names.path), Self::relation_as_meant)
     }
 
     /// As [`Self::relation_named`], for a name as Flight and files have it, and with the rows that `read` gives.

@@ -289,21 +289,6 @@ impl Binder<'_> {
         sort_keys(order_by)?.into_iter().map(bind).collect()
     }
 
-    /// A `value` whose order decides something. A type that is only stored has just that of its text, where $9 is more than $100.
-    pub(super) fn with_order(&mut self, value: Scalar) -> Result<Scalar> {
-        let own = value.data_type();
-        if matches!(own.item().unwrap_or(&own), SqlType::Opaque(_)) && !self.names.is_settled {
-            let message = format!("could not identify an ordering operator for type {own}");
-            let hint = "It is only stored. Cast it to text, and from there to a type with the order that you mean.";
-            let refusal = Error::new(SqlState::UNDEFINED_FUNCTION, message).with_hint(hint);
-            if self.is_one_off() {
-                return Err(refusal);
-            }
-            self.objection = Some(refusal);
-        }
-        Ok(value)
-    }
-
     /// A name or a number means a column of the output, if there is one. Parentheses around it change nothing.
     pub(super) fn sort_key(&mut self, key: &ast::Expr, outputs: &[(String, Scalar)]) -> Result<Scalar> {
         let found = match without_parentheses(key) {

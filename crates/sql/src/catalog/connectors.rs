@@ -54,6 +54,9 @@ pub struct Connector {
     /// When it was behind, in order.
     #[serde(default)]
     pub standstills: Vec<Standstill>,
+    /// For the names of a table and of a `TEXT` column, the stored type that the column stands for.
+    #[serde(default)]
+    pub stored_as_text: BTreeMap<String, BTreeMap<String, String>>,
     /// Those of a source's tables that can't be read at every time.
     pub unreadable: BTreeMap<RelationId, Unreadable>,
 }

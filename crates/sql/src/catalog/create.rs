@@ -140,6 +140,7 @@ impl Catalog {
         }
         table.inputs = binder.inputs_to_save().into();
         table.alike_in = binder.gate.alike;
+        table.objection = binder.objection.take();
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
         }
@@ -196,9 +197,11 @@ impl Catalog {
         binder.names.unnamed =
             definition.depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
         let bound = binder.plan(&statement.query)?;
+        let objection =
+            |path| binder.objection.take().or_else(|| self.objection_to_text(view, path, &statement.query, &bound));
+        view.objection = path.and_then(objection);
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;
-        view.objection = binder.objection.take();
         view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
         view.inputs = binder.inputs_to_save().into();
         view.alike_in = binder.gate.alike;

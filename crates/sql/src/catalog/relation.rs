@@ -62,7 +62,7 @@ pub struct Relation {
     pub(crate) zone: crate::Zone,
     /// Whether a view would be planned otherwise in UTC.
     pub(crate) asks_for_zone: bool,
-    /// Why a view may be restored, but not made anew.
+    /// Why it may be restored, but not made anew.
     pub(crate) objection: Option<Error>,
     /// Whether it would mean something else in the current edition, once a tool has asked.
     pub(crate) needs_its_edition: std::sync::OnceLock<bool>,

@@ -63,7 +63,7 @@ impl Catalog {
     }
 
     /// The first tick from `time` on at which no source stands still. Another may have begun to before the last went on.
-    fn end_of_all(&self, relations: &[Arc<Relation>], mut time: Time, committed: Time) -> Result<Time> {
+    pub fn end_of_all(&self, relations: &[Arc<Relation>], mut time: Time, committed: Time) -> Result<Time> {
         while let Some((standstill, why)) = self.out_of_step(relations, false, time, time) {
             time = standstill.until.filter(|until| *until <= committed).ok_or_else(|| standstill.refusal(&why))?;
         }

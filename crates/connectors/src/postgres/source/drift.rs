@@ -67,10 +67,13 @@ impl Shape {
         }
         let Some(now) = &later.traces else { return shape };
         let before = self.traces.as_ref().unwrap_or(now);
-        shape.take_born_partitions(later, &now.partitions);
+        if self.traces.is_some() && now.unbroken_since.is_some() && before.unbroken_since == now.unbroken_since {
+            shape.take_born_partitions(later, &now.partitions);
+        }
         let traces = shape.traces.insert(before.clone());
         // They follow from its other facts.
         (traces.links, traces.partitions) = (now.links.clone(), now.partitions.clone());
+        traces.unbroken_since.clone_from(&now.unbroken_since);
 
         // Rows are rewritten only into a new file. `TRUNCATE`, which is in the log unless it is of one partition, and
         // `VACUUM FULL` make one too. But they keep the table of large values, which `ALTER` replaces. Without that proof,

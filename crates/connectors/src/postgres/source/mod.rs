@@ -106,6 +106,7 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
 
 async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Infallible, Failure> {
     let Task { node, connector, .. } = task;
+    tables::note_stored_as_text(task).await?;
     let server = Server::of(&task.options)?;
     tables::drop_copies_of_sinks_table(task).await?;
     if writer.committed().is_none() {

@@ -66,6 +66,8 @@ pub struct Traces {
     /// Those that have rows, in the order of their ids.
     #[serde(default)]
     pub partitions: Vec<Partition>,
+    /// For a root, since when the server has written its catalog itself, rather than replayed it from the log. A standby has none.
+    pub unbroken_since: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,7 +75,8 @@ pub struct Partition {
     pub oid: Oid,
     /// For each step down from the root, a `/` and the transaction that attached it. All of them are part of the root's version.
     pub links: String,
-    /// Whether it is known to have been created as a partition, to have stayed one, and to have its first file.
+    /// Whether it was created as a partition, has stayed one, and has its first file. That goes by the numbers of commands, which
+    /// the log lacks. So if its creation was replayed, one that its own transaction attached passes for born too.
     pub is_born: bool,
 }
 
@@ -264,6 +267,14 @@ impl Column {
             apply(&mut Catalog::default(), &statement).is_ok()
         };
         declared.into_iter().chain(plain).find(is_accepted).unwrap_or_else(|| self.stored_type())
+    }
+
+    /// The stored type that a new table would have for it, if any. An array's is [`OTHER_TYPE`].
+    pub fn stored_type_name(&self, is_key: bool) -> Option<String> {
+        let is_candidate = self.enum_type.is_none() && self.base().oid != Type::TEXT.oid();
+        let ours = is_candidate.then(|| self.sql_type(is_key)).filter(|ours| *ours == self.stored_type())?;
+        let name = ours.strip_prefix("pg_catalog.").filter(|name| SqlType::opaque(name).is_some());
+        Some(name.unwrap_or(OTHER_TYPE).to_owned())
     }
 
     /// It is qualified, since a user's type may have its name.

@@ -95,6 +95,13 @@ SELECT json_build_object(
         'is_via_root', p.pubviaroot,
         'unlogged_partition', leaves.unlogged,
         'partitions', leaves.partitions,
+        -- A crash resets the statistics, though the postmaster may outlive it. A prepared transaction outlives it too.
+        'unbroken_since', (
+            SELECT extract(epoch FROM since)::text
+            FROM pg_stat_archiver, LATERAL (SELECT greatest(stats_reset, pg_postmaster_start_time())) _ (since)
+            WHERE c.relkind = 'p' AND NOT pg_is_in_recovery()
+                AND NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE prepared <= since)
+        ),
         'links', json_build_object(
             'parents', leaves.parents,
             'publication', p.oid::int8,

@@ -1,9 +1,10 @@
 //! Which of our tables follows which upstream table. The source's notes keep that, with each table's last known shape.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sql::{
-    Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
+    Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState, SqlType,
     Unreadable, Zone, quote_literal,
 };
 
@@ -96,6 +97,29 @@ pub async fn drop_copies_of_sinks_table(task: &Task) -> Result<()> {
         task.alter(drop_it).await?;
     }
     Ok(())
+}
+
+/// Tells the catalog which of our `TEXT` columns stand for stored types, as those of a source that an earlier release made do.
+pub async fn note_stored_as_text(task: &Task) -> Result<()> {
+    let find = |catalog: &Catalog, source: &Connector| {
+        let mut found = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for Followed { relation, shape } in Followed::all(catalog, source)? {
+            for (position, (field, column)) in relation.schema.fields().iter().zip(&shape.columns).enumerate() {
+                if SqlType::of_field(field) == SqlType::Text
+                    && let Some(stored) = column.stored_type_name(shape.key().contains(&position))
+                {
+                    found.entry(relation.qualified.name.clone()).or_default().insert(column.name.clone(), stored);
+                }
+            }
+        }
+        Ok::<_, Error>(found)
+    };
+    let catalog = task.node.known_catalog();
+    let source = task.current(&catalog)?;
+    if find(&catalog, source)? == source.stored_as_text {
+        return Ok(());
+    }
+    task.alter(|catalog, source| find(catalog, source).map(|found| source.stored_as_text = found)).await
 }
 
 pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
