@@ -254,6 +254,8 @@ latter, so some that are named here are not in the history.
 
 **Demanding what was guessed**
 
+- [800](800-which-build-may-join.md) Which build may join a cluster?
+- [801](801-what-does-an-earlier-version-leave-behind.md) What does an earlier version leave behind?
 - [810](810-what-may-a-kafka-source-guess.md) What may a Kafka source guess?
 - [820](820-how-does-a-load-know-a-file-again.md) How does a load know a file again?
 - [821](821-how-wide-is-a-batchs-hash.md) How wide is a batch's hash?
@@ -265,6 +267,16 @@ latter, so some that are named here are not in the history.
 - [850](850-what-does-a-subscriber-resume-by.md) What does a subscriber resume by?
 - [851](851-how-are-guesses-at-a-password-slowed.md) How are guesses at a password slowed?
 - [852](852-how-are-secrets-sealed.md) How are connectors' secrets sealed?
+- [900](900-which-stored-defaults-can-be-trusted.md) Which stored defaults can be trusted?
+- [905](905-when-does-the-catalog-prove-a-partitions-birth.md) When does the catalog prove a partition's birth?
+- [906](906-what-becomes-of-a-saved-sources-text-columns.md) What becomes of a saved source's text columns?
+- [910](910-what-did-real-debezium-show-of-the-declarations.md) What did real Debezium show of the declarations?
+
+**Doing no harm, and saying why ticks are late**
+
+- [875](875-what-may-a-returning-node-cost-the-others.md) What may a returning node cost the others?
+- [876](876-what-must-entering-a-generation-wait-for.md) What must entering a generation wait for?
+- [890](890-how-does-a-tick-say-what-it-waited-for.md) How does a tick say what it waited for?
 
 ## Bugs
 
@@ -483,25 +495,39 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
+- [A doubtful default could be altered unchecked](bugs/bug-new-a-doubtful-default-could-be-altered-unchecked.md)
 - [A failed flush at exit was only printed](bugs/bug-new-a-failed-flush-at-exit-was-only-printed.md)
 - [A false alert while a source reloaded](bugs/bug-new-a-false-alert-while-a-source-reloads.md)
+- [A file was doubled by its other name](bugs/bug-new-a-file-was-doubled-by-its-other-name.md)
 - [A Kafka source guessed units and scales](bugs/bug-new-a-kafka-source-guessed-units-and-scales.md)
+- [A Kafka source skipped what it should have asked about](bugs/bug-new-a-kafka-source-skipped-what-it-should-have-asked-about.md)
 - [A Kafka source took hidden settings for the defaults](bugs/bug-new-a-kafka-source-took-hidden-settings-for-the-defaults.md)
+- [A load mixed two versions of its file](bugs/bug-new-a-load-mixed-two-versions-of-its-file.md)
+- [A load went on without its first rows](bugs/bug-new-a-load-went-on-without-its-first-rows.md)
 - [A new file was refused for its rows](bugs/bug-new-a-new-file-was-refused-for-its-rows.md)
 - [A node's folder had enough to sign in as any user](bugs/bug-new-a-folder-had-enough-to-sign-in.md)
+- [A null value did not delete its row](bugs/bug-new-a-null-value-did-not-delete-its-row.md)
+- [A paused pod was ready before it had caught up](bugs/bug-new-a-paused-pod-was-ready-before-it-had-caught-up.md)
 - [A producer's array was rounded](bugs/bug-new-a-producers-array-was-rounded.md)
 - [A RANGE of months differed in a view](bugs/bug-new-a-range-of-months-differed-in-a-view.md)
 - [A reader's failing condition saw past a view](bugs/bug-new-a-failing-condition-saw-past-a-view.md)
+- [A replaced view gave a time of a standstill](bugs/bug-new-a-replaced-view-gave-a-time-of-a-standstill.md)
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
 - [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
 - [A summer's date fell in the bucket before](bugs/bug-new-a-summer-date-fell-in-the-bucket-before.md)
+- [A wildcard that libpq takes was refused](bugs/bug-new-a-wildcard-that-libpq-takes-was-refused.md)
+- [An aggregate sorted `regclass` by name](bugs/bug-new-an-aggregate-sorted-regclass-by-name.md)
+- [An attached partition passed for new after a crash](bugs/bug-new-an-attached-partition-passed-for-new-after-a-crash.md)
 - [An impostor got the upstream's password](bugs/bug-new-an-impostor-got-the-upstreams-password.md)
 - [An upsert was stored and deleted by different keys](bugs/bug-new-an-upsert-was-stored-and-deleted-by-different-keys.md)
 - [Another batch passed for a duplicate](bugs/bug-new-another-batch-passed-for-a-duplicate.md)
+- [Arrays and defaults compared stored types as text](bugs/bug-new-arrays-and-defaults-compared-stored-types-as-text.md)
 - [Connect's JSON became rows of NULLs](bugs/bug-new-connects-json-became-rows-of-nulls.md)
 - [Connectors' secrets lay in the nodes' folders in the clear](bugs/bug-new-secrets-lay-in-the-clear.md)
+- [`encodings` could not name every column](bugs/bug-new-encodings-could-not-name-every-column.md)
 - [Guesses at a password were not slowed](bugs/bug-new-guesses-at-a-password-were-not-slowed.md)
 - [Kubernetes removed the next pod before the last one's copies were whole](bugs/bug-new-kubernetes-removed-pods-before-copies-were-whole.md)
+- [`round` did not round nanoseconds](bugs/bug-new-round-did-not-round-nanoseconds.md)
 - [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
 - [A command ignored `--user` without `--credentials`](bugs/bug-new-a-command-ignored-its-user.md)
@@ -1033,6 +1059,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
 - [JSON's null and SQL's were one key in a topic](bugs/bug-new-two-nulls-were-one-key.md)
+- [Two loads shared a label in an empty table](bugs/bug-new-two-loads-shared-a-label-in-an-empty-table.md)
 - [Two searches of a `CITEXT` minded case](bugs/bug-new-two-searches-of-citext-minded-case.md)
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
