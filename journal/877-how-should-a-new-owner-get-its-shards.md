@@ -31,6 +31,11 @@ The simulation's tests of restarts 9 s apart pass unchanged.
 
 **Its gain in freshness has not been measured.** The steps began at 200 MB a worker, and the stalls showed only on machines where new pages are slow to come. Nor was the bad day on one machine run, which needs 28 idle cores.
 
+## What the simulation found
+
+Two seeds of 400 never settled, both in clusters that were never calm. In one only copies were moving, which did not count towards the bound on waiting for calm. Such moves are now common, since owners may switch before them.
+In the other the catalog kept changing, and the wait of a join began again each time that the node had to plan it anew.
+
 ## The cost
 
 Heirs keep their extra shards until all are read, at 24 MB a second for each worker or more. That is calculated to take up to 50 s at full size, about as long as the steps took.

@@ -67,6 +67,8 @@ fn seeds_that_once_failed_pass() {
     let rebuilt_in_a_read = [("SIMULATION_SEEDS", "1449173"), ("SIMULATION_COMMITS", "1"), ("SIMULATION_UNSAVED", "1")];
     let power_lost_in_the_founding = [("SIMULATION_SEEDS", "472")];
     let all_workers_stalled = [("SIMULATION_SEEDS", "5400293"), ("SIMULATION_LOOKUPS", "1")];
+    let never_calm_for_copies = [("SIMULATION_SEEDS", "47"), ("SIMULATION_UNSAVED", "1")];
+    let never_calm_for_a_join = [("SIMULATION_SEEDS", "164"), ("SIMULATION_STAGED", "1")];
     let all = [
         &superseded_stream[..],
         &shed_at_the_last_read,
@@ -74,6 +76,8 @@ fn seeds_that_once_failed_pass() {
         &rebuilt_in_a_read,
         &power_lost_in_the_founding,
         &all_workers_stalled,
+        &never_calm_for_copies,
+        &never_calm_for_a_join,
     ];
     for variables in all {
         let (output, passed) = simulate(variables);

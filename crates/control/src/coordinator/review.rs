@@ -205,10 +205,13 @@ impl Coordinator {
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
         let is_joining = members != topology.members;
         let is_filled = || placement::can_switch(topology) || placement::handovers(topology).filled > 0;
+        // While the catalog keeps changing, a node that waits to join has to plan it again and again.
+        let is_preparing =
+            self.roster.present(now).any(|it| !self.is_prepared(it) && !self.has_left(topology, &it.member));
         let objection = self.objection_to_plans(now);
         self.calm.count(
             now,
-            is_joining || topology.shards_moving() > 0,
+            is_joining || is_preparing || topology.shards_moving() > 0,
             objection.is_some() && (is_joining || is_filled()),
         );
         let is_planned = !failed && !self.is_repair(now, topology, &members);

@@ -135,6 +135,14 @@ fn a_cluster_that_is_never_calm_still_grows_and_drains() {
 }
 
 #[test]
+fn the_wait_of_a_join_does_not_start_again_with_each_change_to_the_catalog() {
+    let mut world = loaded(Shape { spares: 1, ..shape(5) });
+    world.views_behind_until = Duration::MAX;
+    world.run_for(ms(1_000)).unwrap();
+    world.join_within(5..6, 15..30).unwrap();
+}
+
+#[test]
 fn a_node_that_restores_copies_does_not_wait_for_calm() {
     let mut world = World { clients_in: u32::MAX - 1, ..loaded(shape(3)) };
     let victim = (world.log.leader.unwrap() + 1) % 3;
