@@ -22,3 +22,6 @@ A join among disks of a second [stops writes](bug-new-a-join-stops-writes-while-
 The unit tests in `crates/control/src/meter.rs` cover the disks that must still be found.
 
 A model that attacked this measured one more cost. With one disk of four at 0.35 s a sync, writes were quick again after about 14 s, and not 4, in three runs.
+
+**Mended since,** for disks of any speed. A disk is [judged by the ticks' syncs](../861-when-is-a-slow-node-as-bad-as-a-dead-one.md), whose time is divided among the syncs that ended meanwhile, and a node that lags on a disk like the others' is not charged.
+The simulation's `a_node_that_queues_its_own_syncs_on_a_disk_like_the_others_stays` tries 50 to 1,000 ms, and `test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second` keeps all four real nodes.

@@ -30,3 +30,5 @@ The change also evicted a healthy node that alone needed 7 or 8 s for one tick. 
 five real nodes, ticks took up to 10 s. But the others waited for the key's owner, and a minority was never behind at two roll calls in a row.
 
 **Test:** `crates/control/src/simulation/stragglers.rs`, `a_node_that_leaves_a_tick_unfinished_is_evicted_after_about_six_seconds`. It was not tried on real processes.
+
+**Mended since,** for large clusters too: a laggard is told to ping all members whatever their number, if at most 32 lag. The test runs among 3 nodes and among 40.

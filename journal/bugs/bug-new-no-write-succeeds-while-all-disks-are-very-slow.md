@@ -38,3 +38,6 @@ We guessed that the leader resigns because its own disk is the first to be repor
 
 **Test:** `tests/failures/test_slow_disks.py`, and the unit test in `crates/control/src/spare_syncs.rs`. For the rest, `tests/known_bugs/test_promises.py`, `test_writes_go_on_while_every_sync_takes_three_seconds`, which is expected to fail. It
 asks for five writes in a row, since a single one is sometimes lucky.
+
+**Since then,** a disk is [tested only while its node waits](../861-when-is-a-slow-node-as-bad-as-a-dead-one.md), and a leader resigns for its disk only if that is three times as slow as the others'.
+The limit on a voter's answer is as it was, so an election among such disks still fails.

@@ -51,7 +51,11 @@ The scan had 2,267 other draws with a hung disk, of which 521 load shards slowly
 A second may be too short for a real node to offer its shards, so we built the middle row with 5 s from the second round of sets on. Seed 2193 of `the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`
 then did not go on within its two minutes. Other timers only move the trouble. A coordinator would have to know what each voter reaches and holds, before it tries.
 
-**Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which is expected to fail. Seed 4893 of
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which was expected to fail. Seed 4893 of
 `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` shows the wrong leader being avoided.
 
 **Cost:** Avoiding the last leader made [the lead circle among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md), which is mended.
+
+**Mended since.** Nodes [publish whom they reach](../862-can-one-table-judge-health.md), so a coordinator knows which voter could go on before it tries anything. The 40 timings take 11 to 28 s,
+and none of 1,085 random sets took over 30 s, where 59 had. The test above passes, and so does `whatever_links_are_cut_the_lead_soon_comes_to_a_voter_that_reaches_nodes_with_every_shard`.
+The runs with a slow bridge after a long outage were not repeated. Where no service is promised, going on still depends on the order of the tries.
