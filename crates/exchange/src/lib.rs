@@ -20,7 +20,9 @@
 //! frames travel in the hops of a [`Shape`], and the node a [`Channel`] for batches bound for copies.
 
 mod address;
+mod build;
 mod connection;
+mod critical_path;
 mod error;
 mod mesh;
 mod names;
@@ -33,7 +35,9 @@ mod survey;
 mod wire;
 
 pub use address::Address;
+pub use build::{Build, Evaluation, Upgrade};
 pub use connection::{ClusterId, Tls};
+pub use critical_path::{Cause, CriticalPath, Wait};
 pub use error::Error;
 pub use mesh::{Channel, Member, Mesh, Port};
 pub use network::{Network, NetworkConfig, Traffic};

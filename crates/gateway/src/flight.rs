@@ -103,6 +103,7 @@ async fn admit(
     let admitted = frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await;
     match admitted.and_then(|caller| request.headers().iter().try_for_each(check).map(|()| caller)) {
         Ok(caller) => {
+            session::upgrade::settle_new_cluster(&frontend.node).await;
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await
         }
@@ -172,7 +173,7 @@ impl Service {
         }
         if request.get_ref().r#type == "backup" {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
-            backups::require_faithful(&self.frontend, &request.get_ref().body).await.map_err(status)?;
+            backups::require_current_command(&request.get_ref().body).map_err(status)?;
             return answers(backups::back_up(self.frontend.clone(), caller, &request.get_ref().body).map_err(status)?);
         }
         if request.get_ref().r#type == "prove definitions" {
@@ -204,7 +205,7 @@ impl Service {
         if request.get_ref().r#type == "dump producers" {
             self.caller(request.extensions(), Rights::Read)?;
             let _turn = self.numbers_turn.lock().await;
-            backups::require_faithful(&self.frontend, &request.get_ref().body).await.map_err(status)?;
+            backups::require_current_command(&request.get_ref().body).map_err(status)?;
             let numbers = numbers::dump(&self.frontend, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }
