@@ -203,13 +203,13 @@ impl Coordinator {
         let sets_aside = !self.roster.views_to_set_aside().is_subset(&topology.set_aside);
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
-        let is_joining = members != topology.members;
+        let is_wanted = members != topology.members || self.ledger.keeps_erased();
         let is_filled = || placement::filled_and_filling(topology).0 > 0;
         let objection = self.objection_to_plans(now);
         self.calm.count(
             now,
-            is_joining || topology.shards_moving() > 0,
-            objection.is_some() && (is_joining || is_filled()),
+            is_wanted || topology.shards_moving() > 0,
+            objection.is_some() && (is_wanted || is_filled()),
         );
         let is_planned = !failed && !self.is_repair(now, topology, &members);
         if !failed && !(self.has_plans(now, topology, &members) && (objection.is_none() || !is_planned)) {

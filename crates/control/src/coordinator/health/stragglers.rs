@@ -58,7 +58,7 @@ pub(super) fn symptoms(node: &Measurements, median: &Measurements) -> impl Itera
     let pauses = stands_out(paused_percent, median.paused_percent, (100 / Delay::LEAK).into());
     // A distant node waits as the others do. One that is much busier than they are may only be slow to answer.
     let is_distant = stands_out(round_trip_ms, median.round_trip_ms, SLOW_ROUND_TRIP.as_millis())
-        && 2 * node.cores_idle_percent >= median.cores_idle_percent;
+        && node.cores_idle_percent >= median.cores_idle_percent / 2;
     let lacks_cores = cores_taken_percent >= median.cores_taken_percent.saturating_add(MIN_CORES_TAKEN_PERCENT);
     let symptoms = [
         pauses.then_some(Slowness::Pausing { percent: paused_percent }),
