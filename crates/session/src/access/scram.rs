@@ -115,20 +115,20 @@ impl Verifier {
         SaltedPassword::with_salt(password, self.salt.clone()).verifier().stored_key.ct_eq(&self.stored_key).into()
     }
 
-    /// `None` unless `client_first` is well formed, and asks for no channel binding.
+    /// `None` unless `client_first` is well formed, and asks neither for channel binding nor to act as another user.
     pub fn challenge(self, client_first: &[u8]) -> Option<Challenge> {
-        let [flag @ ("n" | "y"), role, bare] =
-            str::from_utf8(client_first).ok()?.splitn(3, ',').collect::<Vec<_>>()[..]
+        let [flag @ ("n" | "y"), "", bare] = str::from_utf8(client_first).ok()?.splitn(3, ',').collect::<Vec<_>>()[..]
         else {
             return None;
         };
         let mut attributes = bare.strip_prefix("n=")?.split(',');
-        let nonce = format!("{}{}", attributes.nth(1)?.strip_prefix("r=")?, random_nonce());
+        let is_printable = |nonce: &&str| !nonce.is_empty() && nonce.bytes().all(|byte| byte.is_ascii_graphic());
+        let nonce = format!("{}{}", attributes.nth(1)?.strip_prefix("r=").filter(is_printable)?, random_nonce());
         Some(Challenge {
             message: format!("r={nonce},s={},i={SCRAM_ITERATIONS}", BASE64.encode(&self.salt)),
             verifier: self,
             client_first: bare.to_owned(),
-            binding: BASE64.encode(format!("{flag},{role},")),
+            binding: BASE64.encode(format!("{flag},,")),
             nonce,
         })
     }
@@ -185,6 +185,27 @@ mod tests {
         let verifier = Verifier::new(letters);
         assert!(verifier.matches(ligature));
         assert_ne!(verifier.quick_hash(ligature), verifier.quick_hash(letters));
+    }
+
+    #[test]
+    fn the_exchange_of_rfc_7677_goes_as_printed() {
+        let verifier =
+            SaltedPassword::with_salt("pencil", BASE64.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap()).verifier();
+        let mut challenge = verifier.challenge(b"n,,n=user,r=rOprNGfwEbeRWgbNEkqO").unwrap();
+        let nonce = "rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
+        challenge.message = challenge.message.replace(&challenge.nonce, nonce);
+        challenge.nonce = nonce.to_owned();
+        let proof = format!("c=biws,r={nonce},p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=");
+        assert_eq!(challenge.check(proof.as_bytes()).unwrap(), "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
+    }
+
+    #[test]
+    fn a_first_message_that_is_malformed_or_asks_for_more_gets_no_challenge() {
+        let is_taken = |first: &&str| Verifier::of_no_password().challenge(first.as_bytes()).is_some();
+        assert!(["n,,n=,r=abc", "y,,n=*,r=a+/=", "n,,n=ann,r=abc,x=optional"].iter().all(is_taken));
+        let asks_for_more = ["n,a=deltrie,n=,r=abc", "p=tls-server-end-point,,n=,r=abc", "n,,m=needed,n=,r=abc"];
+        let malformed = ["", "n,junk,n=,r=abc", "n,,n=", "n,,n=,r=", "n,,n=,r=a\0b", "n,,n=,r=\u{e9}"];
+        assert_eq!(asks_for_more.into_iter().chain(malformed).find(is_taken), None);
     }
 
     #[test]
