@@ -32,3 +32,11 @@ Flight gives one with each complete time, and with each query, for those who rea
 - **`AS OF`** still takes a bare time. Its answer is whole, and is right for the cluster that gave it, so nothing is mixed.
 - **Even and odd times stay.** They still guard a client that vouches wrongly, and a restored sink, whose destination holds a bare time.
 - **Not covered:** a copy of all the nodes' folders, started under the same addresses on another network, has the same id.
+
+## An independent check, by a model
+
+One token resumed rightly from psql, psycopg, asyncpg (as a parameter), JDBC (likewise) and the Python client. It did so too after its table was renamed and another took the name, and after all nodes were killed.
+Three restored copies refused it. It was refused with a character lost at either end, with one added, with its time off by one, and with the names of a later time.
+With 0 for the time of its names it was served, with the right rows. A token has no checksum, so one whose time is changed to another of the cluster's ticks is believed.
+
+The audit's subscribers are as strict as before: `subscribers_can_resume` judges a wrong "another cluster" as it does a wrong "too old". They don't draw bare times, which only `reuse.py` and ordinary tests send.

@@ -27,3 +27,11 @@ The bounded queue of strangers went: its "too many" was one more prompt verdict,
 
 **Cost.** A node can't tell a user from a guesser at the same address before it has checked, so the user waits 100 ms for each guess ahead of it. That is why the pause is
 not longer, and does not grow. The bound is for each node and address: three nodes take 30 guesses a second from one host.
+
+## An independent check, by a model
+
+200 clients signed in at once as one user from one address, on a busy machine with a debug build: in 0.9 s over SCRAM, 0.7 s over Flight and 0.8 s over HTTP, with no refusal.
+While 100 clients guessed under 100 other names, and so kept the hashing core busy, a user whose password had been right before signed in over HTTP and then SCRAM in 0.4 to 0.7 s.
+
+The removed test `a_password_that_has_been_right_passes_a_full_queue` demanded that no crowd shuts such a user out. Its successors demand less, and must: the prompt answer was the leak.
+A crowd at the user's own address and name does hold it up, as the manual says. That a proven password skips the hashing core has no test, since only its speed would show it.

@@ -33,3 +33,15 @@ topology's marker changes, each voter takes a snapshot, trims through that comma
 
 **Cost:** one change of generation, once. **Not covered:** the freed blocks of a disk, and the log of a node that has lost its seat, which it must keep.
 A secret that was dropped before the upgrade leaves with the ordinary trimming.
+
+## An independent check, by a model
+
+- **Kills.** Eight clusters of three nodes were made by the last release, with secrets and a user, and started on this one under a writer. Up to 0.25 s after the sealing or its generation was logged, we killed all nodes (four runs),
+  two (two runs) or one (two runs). Three files still had the secrets each time. After a restart, and one more kill of all, every acknowledged row was there, a view agreed, the user signed in, and no file had a secret or a salted password.
+  No kill is known to have fallen between the snapshot and the rewrite.
+- **Keys.** PostgreSQL and Kafka sources and a Kafka sink were sealed while they ran. With no key and with a wrong one they waited and said what to do. With the key back, or with the values given again,
+  the sources had each row once. A source that is dropped without its key leaves its slot, as one whose server is away does.
+- **Backups.** Users' passwords and secrets came back under the same credentials, and under others with `former.scram`. Without it the restore named each one that it lacked. The manual told users to remove that file,
+  and not that earlier backups need it, which we added.
+- **Still open: the log of a node that has lost its seat.** To delete it would let old disks outvote it. To seal it in place would give one position two different commands, which the node replays if it is seated again.
+  The sound way is for it to fetch and install the leader's confirmed snapshot, as a learner does. That is a new message in the protocol that acknowledged updates rest on, and needs the model's tests first, so it is not built.

@@ -11,6 +11,10 @@ views with a join, a subquery, `HAVING` or `EXCEPT`. In the user's own materiali
 keep joins from being reordered for those who hide nothing. So a one-off statement fences a view that some user reads only by a grant on it. That asks the
 catalog and not the session, so no port can forget it. A materialized view must be planned alike after a restart, whatever the grants are by then, so it records at its creation that its creator lacked `READ`.
 
-**Cost:** all readers of such a view, administrators too, get the fence. We did not time it. A materialized view that an earlier release or a restore has created has no fences.
+**Cost:** all readers of such a view, administrators too, get the fence. We did not time it.
 
 **Test:** `tests/security/test_view_barriers.py`.
+
+**Independent check (by a model):** 12 more views (windows, `LATERAL`, `DISTINCT ON`, `UNION ALL`, a series, a filter that can fail itself) met 25 probes each: casts, overflows, patterns, lateral
+and window expressions, joins with the reader's own table, and `UPDATE`, `DELETE` and `INSERT` from the view. Seven of the probes were also made materialized views. None met a hidden row.
+What did: [a materialized view that someone else had planned](bug-new-a-restored-view-had-no-barrier.md).

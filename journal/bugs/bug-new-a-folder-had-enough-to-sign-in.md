@@ -11,3 +11,6 @@ Sealing the salted passwords would have been less code, but a wrong key would th
 [erased from the log](../852-how-are-secrets-sealed.md). A connection knows its user by the salt, which stays, so none is cut off by that.
 
 **Test:** `tests/security/test_stored_passwords.py`, and the folders of `tests/upgrades/test_samples.py`.
+
+**Independent check (by a model):** Read against RFC 5802, the keys, the signed text, the binding and the nonce are right, and [the first message was taken too freely](bug-new-scram-ignored-a-request-to-act-as-another.md).
+The exchange printed in RFC 7677 is a test. libpq, asyncpg and JDBC signed in with the password `päss,=w`.

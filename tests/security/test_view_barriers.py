@@ -4,6 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
+from harness import deltrie, eventually
 
 TABLES = """
     CREATE TABLE pay (id INT PRIMARY KEY, team INT, cents INT); CREATE INDEX ON pay (cents);
@@ -61,3 +62,30 @@ def test_a_materialized_view_of_the_reader_meets_no_hidden_row(lone):
     assert [outcome(lone, create(n, probe), f"TABLE m{n}") for n, probe in enumerate(PROBES)] == len(PROBES) * [[(1,)]]
     lone.restart_all()[0].sql("INSERT INTO pay VALUES (3, 2, 777)")
     assert [outcome(lone, f"TABLE m{n}") for n in range(len(PROBES))] == len(PROBES) * [[(1,)]]
+
+
+@pytest.mark.parametrize("lone", [VIEWS["join"]], ids=["join"], indirect=True)
+@pytest.mark.parametrize("way", ["restored", "revoked", "replaced"])
+def test_a_materialized_view_that_its_owner_did_not_plan_as_a_reader_gets_barriers(lone, start_cluster, tmp_path, way):
+    node, view = lone[0], f"MATERIALIZED VIEW own AS {PROBES[0]}"
+    node.sql("DELETE FROM pay WHERE id = 2")
+    if way == "revoked":
+        node.sql("GRANT READ TO ann")
+    assert outcome(lone, f"CREATE {view}", "CREATE MATERIALIZED VIEW above AS SELECT * FROM own", "TABLE above") == [(1,)]
+    if way == "revoked":
+        node.sql("REVOKE READ FROM ann")
+    elif way == "replaced":
+        node.sql(f"CREATE OR REPLACE {view} AND id > 0")
+    else:
+        deltrie("backup", tmp_path / "backup", "--at", node.address).check_returncode()
+        lone = start_cluster("copy", nodes=1, workers=1, flags=["--copies", 1])
+        node = lone[0]
+        deltrie("restore", tmp_path / "backup", "--at", node.address).check_returncode()
+        node.sql("ALTER USER ann PASSWORD 'x'")
+    if way != "replaced":
+        eventually(lambda: "rebuilt a view" in node.log(), seconds=20)
+
+    node.sql("INSERT INTO pay VALUES (2, 2, 777), (3, 1, 200)")
+    assert outcome(lone, "SELECT id FROM above ORDER BY id") == [(1,), (3,)]
+    assert outcome(lone.restart_all(), "SELECT id FROM above ORDER BY id") == [(1,), (3,)]
+    assert node.log().count("rebuilt a view") == (way != "replaced")

@@ -1,4 +1,5 @@
 //! Finishes an upgrade: raises the cluster's version once every node has a newer one, and rebuilds the views that this touches.
+//! A view that [lacks its barriers](Catalog::lacking_barriers) is rebuilt in the same way.
 //!
 //! The first member does it. All that it has done is in the catalog, so another can take over at any point, and two at once
 //! do no harm. A view is rebuilt as `ALTER` would: unseen, while its former version is still read and kept up to date.
@@ -44,13 +45,16 @@ pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
                 tracing::warn!(table = table.name, %error, "a table's defaults are not checked yet");
             }
         }
-        for view in node.known_catalog().pinned().filter(|relation| !relation.is_table()) {
+        let catalog = node.known_catalog();
+        let pinned = catalog.pinned().filter(|relation| !relation.is_table());
+        let due = BTreeMap::from_iter(pinned.chain(catalog.lacking_barriers()).map(|view| (view.id, view)));
+        for view in due.into_values() {
             let began = Instant::now();
             if next_tries.get(&view.id).is_some_and(|next| began < *next) {
                 continue;
             }
             if let Err(error) = rebuild(&frontend, view.clone()).await {
-                tracing::warn!(view = view.name, %error, "a view still follows an earlier version");
+                tracing::warn!(view = view.name, %error, "a view still follows an earlier version, or lacks its barriers");
                 next_tries.insert(view.id, Instant::now() + REST_A_TRY * began.elapsed().max(REVIEW_PERIOD));
             }
         }
@@ -117,7 +121,7 @@ async fn rebuild(frontend: &Arc<Frontend>, view: Arc<Relation>) -> Result<()> {
         let unpin = |catalog: &Catalog| catalog.unpin(view.id);
         if let Some(rewrite) = frontend.prepare_rebuild(&unpin).await? {
             frontend.switch(rewrite, &unpin).await?;
-            tracing::info!(view = view.name, "rebuilt a view for the cluster's new version");
+            tracing::info!(view = view.name, "rebuilt a view for the cluster's new version, or with barriers");
         }
         Ok(())
     });

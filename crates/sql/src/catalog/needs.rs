@@ -150,6 +150,25 @@ impl Catalog {
         self.users().find(|user| user.owns(lineage))
     }
 
+    /// Whether `definition` is of a materialized view whose owner must not see past the plain views that it names.
+    pub(super) fn needs_barriers(&self, definition: &super::Definition) -> bool {
+        definition.kind == super::Kind::MaterializedView
+            && self.owner_of(definition.lineage()).is_some_and(|owner| owner.rights < Rights::Read)
+    }
+
+    /// The materialized views that need barriers and were planned without: by a restore, by an earlier release, or while
+    /// their owners had `READ`. Any successor has them.
+    pub fn lacking_barriers(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        let is_plain = |id| self.by_id(id).is_some_and(|input| input.kind == super::Kind::View);
+        let lacking = self.definitions.values().filter(move |view| {
+            view.is_visible()
+                && !view.has_barriers
+                && view.depends_on.iter().copied().any(is_plain)
+                && self.needs_barriers(view)
+        });
+        lacking.filter_map(|view| self.by_id(view.id))
+    }
+
     /// A view with no owner may read anything. So a user can't go while one of its views reads what it may not.
     pub(super) fn check_leaves_nothing_closed(&self, user: &User) -> Result<()> {
         for view in self.relations().filter(|relation| relation.form == Form::View && user.owns(relation.lineage)) {

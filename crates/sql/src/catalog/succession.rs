@@ -102,6 +102,11 @@ impl Catalog {
             let is_latest = |id: &RelationId| *id > old && inputs.iter().all(|input| *id > input.id);
             let staged = self.staged_views.get(&definition.lineage()).copied().filter(is_latest);
             definition.id = staged.unwrap_or(catalog.id_for(&definition.form()?));
+            // Rights may have changed since it was staged, and its plan must not.
+            definition.has_barriers = match staged.and_then(|id| self.definitions.get(&id)) {
+                Some(staged) => staged.has_barriers,
+                None => definition.has_barriers || self.needs_barriers(&definition),
+            };
             (definition.inputs, definition.created) = (inputs.into(), None);
             // A table's successor is given its rows, but a view's computes them anew.
             definition.pin = definition.pin.filter(|_| definition.is_table());
