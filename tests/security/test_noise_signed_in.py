@@ -221,9 +221,9 @@ def peer_message(head, *parts, claimed_bytes=None):
 def to_peer(client, chance):
     with client.makefile("rb") as stream:
         version, hello = (stream.read(struct.unpack("<II", stream.read(8))[0]) for _ in range(2))
-    # The last number of the node's own greeting, before its count of parts.
-    digits = re.search(rb"([\x80-\xff]*[\0-\x7f])\0\Z", hello)[1]
-    evaluator = sum(digit % 128 << 7 * place for place, digit in enumerate(digits))
+    # The last two numbers of the node's own greeting, before its lack of an upgrade and its count of parts.
+    numbers = re.search(2 * rb"([\x80-\xff]*[\0-\x7f])" + rb"\0\0\Z", hello).groups()
+    evaluator, build = (sum(digit % 128 << 7 * place for place, digit in enumerate(digits)) for digits in numbers)
     stranger, now = (b"127.0.0.1", 1), int(time.time() * 1000)
 
     def odd():
@@ -257,7 +257,7 @@ def to_peer(client, chance):
     ]
     purpose = chance.choice([0] * 10 + [(1, odd()), (2, odd())])
     every_version = (1, 2**32 - 1)
-    hello = peer_message((stranger, 0, purpose, every_version, evaluator))
+    hello = peer_message((stranger, 0, purpose, every_version, evaluator, build, 0))
     messages = [struct.pack("<II", len(version), crc32c(version)) + version, hello]
     for number, (kind, name, body) in enumerate(chance.choices(requests, k=8)):
         head = (kind, name) if kind == notice else (kind, number, name)
