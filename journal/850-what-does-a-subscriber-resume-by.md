@@ -35,7 +35,7 @@ Flight gives one with each complete time, and with each query, for those who rea
 
 ## An independent check, by a model
 
-One token resumed rightly from psql, psycopg, asyncpg (as a parameter), JDBC (likewise) and the Python client. It did so too after its table was renamed and another took the name, and after all nodes were killed.
+One token resumed rightly from psql, psycopg, asyncpg (as a parameter), JDBC (likewise) and the Python client. It did so too after its table was renamed and another took the name, and after all nodes were killed. The Rust client's tests pass, with a node killed under its subscribers.
 Three restored copies refused it. It was refused with a character lost at either end, with one added, with its time off by one, and with the names of a later time.
 With 0 for the time of its names it was served, with the right rows. A token has no checksum, so one whose time is changed to another of the cluster's ticks is believed.
 
