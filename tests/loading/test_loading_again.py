@@ -260,7 +260,7 @@ def test_a_link_and_its_target_are_one_file(db, load, tmp_path, names):
 
 def test_a_label_is_not_taken_from_a_load_whose_first_rows_are_on_their_way_to_an_empty_table(cluster, db, tmp_path):
     def claims():
-        body = {"as_of": db.execute("SELECT current_tick()").fetchone()[0], "keeps_version": True}
+        body = {"as_of": db.execute("SELECT current_tick()").fetchone()[0], "version": cluster[0].status()["version"]}
         with cluster[0].flight() as client:
             producers = client.do_action(flight.Action("dump producers", json.dumps(body).encode()))
             return sum(b" used " in producer.body.to_pybytes() for producer in producers)

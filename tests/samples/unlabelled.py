@@ -8,6 +8,8 @@ from pathlib import Path
 import pyarrow as pa
 from harness import Node, Producer, deltrie, eventually
 
+from samples import own_port, second_version
+
 ARCHIVE = Path(__file__).with_name("unlabelled.tar.xz")
 PORT = 7324
 FILES = {
@@ -29,12 +31,14 @@ def load(node, folder, name, lines, *options):
 @contextlib.contextmanager
 def running(folder):
     node = Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 1], expect=1)
-    node.start()
-    try:
-        eventually(lambda: node.status()["ready"])
-        yield node
-    finally:
-        node.kill()
+    # That sample's second node has the same port.
+    with own_port(second_version.PORTS[0]):
+        node.start()
+        try:
+            eventually(lambda: node.status()["ready"])
+            yield node
+        finally:
+            node.kill()
 
 
 def make(scratch):
