@@ -22,6 +22,7 @@
 mod address;
 mod build;
 mod connection;
+mod critical_path;
 mod error;
 mod mesh;
 mod names;
@@ -36,6 +37,7 @@ mod wire;
 pub use address::Address;
 pub use build::{Build, Evaluation, Upgrade};
 pub use connection::{ClusterId, Tls};
+pub use critical_path::{Cause, CriticalPath, Wait};
 pub use error::Error;
 pub use mesh::{Channel, Member, Mesh, Port};
 pub use network::{Network, NetworkConfig, Traffic};

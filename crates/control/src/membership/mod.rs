@@ -5,10 +5,11 @@
 //! is answered within [`CALL_LIMIT`].
 
 mod calls;
+mod gauges;
 mod part;
+mod reach;
 mod round_trips;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,15 +17,18 @@ use bytes::Bytes;
 use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
-use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
-use crate::message::{CallId, CatalogAt, Cut, Down, Message, Notice, Status, ToCoordinator, ToMember};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, OVERDUE_TICK, SLOW, WINDOW, silence_of_link, time_limit};
+use crate::message::{CallId, CatalogAt, Down, Findings, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
-    Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote,
-    Witnessed,
+    Catalog, Directive, Error, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote, Witnessed,
 };
 pub(crate) use calls::Call;
 use calls::Calls;
+use gauges::Gauges;
+pub(crate) use gauges::Sample;
 use part::Part;
+pub(crate) use reach::MAX_FULL_SURVEY;
+use reach::Reach;
 use round_trips::RoundTrips;
 
 /// Clients are promised an answer within 15 s.
@@ -37,8 +41,7 @@ pub(crate) enum Event {
     Beat,
     Message(ToMember),
     Wake(Urgency),
-    /// Without the round trip, which is measured here.
-    Measured(Measurements),
+    Measured(Sample),
     Call(CallId, Call),
     /// See [`Status::blamed_views`].
     Blame(Vec<u64>),
@@ -89,16 +92,17 @@ pub(crate) struct Membership {
     committed_at: Option<Duration>,
     /// How urgent the input is that no tick has taken, if there is any. It carries over into the next generation.
     input: Option<Urgency>,
-    measurements: Measurements,
-    /// The uptime at which those last showed a failing disk.
-    pub disk_failed_at: Option<Duration>,
+    gauges: Gauges,
+    /// The uptimes at the last beat, and when a tick was last seen to be slow.
+    beat_at: Duration,
+    slow_at: Option<Duration>,
     round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
-    /// The uptime at the last answer of each node that a notice has named.
-    reached: BTreeMap<Address, Duration>,
-    /// See [`Status::cuts`]. With the uptime at which they were told.
-    cuts: (Duration, Vec<Cut>),
+    reach: Reach,
+    /// When it last saw a tick commit, in any generation, or else began.
+    quiet_since: Duration,
+    survey: Every,
     blamed_views: Vec<u64>,
     held: HashRanges,
     /// The last catalog that the node was told to prepare for, and the last that it has.
@@ -120,13 +124,15 @@ impl Membership {
             catalog: Catalog::default(),
             committed_at: None,
             input: None,
-            measurements: Measurements::default(),
-            disk_failed_at: None,
+            gauges: Gauges::default(),
+            beat_at: Duration::ZERO,
+            slow_at: None,
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
-            reached: BTreeMap::new(),
-            cuts: Default::default(),
+            reach: Reach::default(),
+            quiet_since: Duration::ZERO,
+            survey: Every::default(),
             blamed_views: Vec::new(),
             held: HashRanges::empty(),
             preparing: CatalogAt::default(),
@@ -144,7 +150,7 @@ impl Membership {
             Event::Beat => {
                 heartbeat = self.heartbeat.due(awake, HEARTBEAT);
                 self.beat(now, awake, &mut out);
-                out.extend(heartbeat.then(|| self.measure_distance(now)).flatten());
+                out.extend(self.measure_distance(now, awake, heartbeat));
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake(urgency) if self.input >= Some(urgency) => return out,
@@ -155,12 +161,10 @@ impl Membership {
                 self.prepared = self.preparing;
                 out.extend(self.part.is_none().then(|| Action::Hello(self.me.clone())));
             }
-            Event::Measured(measurements) => {
-                if measurements.has_failing_disk() {
-                    self.disk_failed_at = Some(now.uptime);
+            Event::Measured(sample) => {
+                if self.gauges.take(now.uptime, sample, self.round_trips.typical()) {
+                    self.part.iter_mut().for_each(|part| part.take_measurements(self.gauges.latest));
                 }
-                self.measurements = Measurements { round_trip_ms: self.round_trips.typical_ms(), ..measurements };
-                self.part.iter_mut().for_each(|part| part.take_measurements(self.measurements));
             }
             Event::Call(id, call) => {
                 self.calls.add(now.uptime + CALL_LIMIT, id, call, self.topology.as_deref(), &mut out)
@@ -204,18 +208,28 @@ impl Membership {
             missing: notice.map(|notice| notice.missing.clone()).unwrap_or_default(),
             lacks_memory: notice.is_some_and(|notice| notice.lacks_memory),
             stragglers: self.part.as_ref().map(|part| part.stragglers().to_vec()).unwrap_or_default(),
-            measurements: self.measurements,
+            measurements: self.gauges.latest,
         }
     }
 
     /// A cold start may be decided before the first measurements are in, and needs this one.
     pub fn set_disk(&mut self, disk: Space) {
-        self.measurements.disk = disk;
+        self.gauges.latest.disk = disk;
     }
 
-    fn measure_distance(&mut self, now: Now) -> Option<Action> {
-        let peer = self.round_trips.next_peer(&self.me, self.topology.as_ref()?)?;
-        Some(self.ping(now, peer))
+    /// A cluster whose ticks are quick sends no pings.
+    fn measure_distance(&mut self, now: Now, awake: Duration, heartbeat: bool) -> Option<Action> {
+        let last_beat = std::mem::replace(&mut self.beat_at, now.uptime);
+        self.round_trips.ran_late(now.uptime.saturating_sub(last_beat + BEAT));
+        if self.part.as_ref().is_none_or(|part| part.tick_age(awake) >= SLOW) {
+            self.slow_at = Some(now.uptime);
+        }
+        if self.slow_at.is_none_or(|at| now.uptime >= at + WINDOW) {
+            self.round_trips = RoundTrips::default();
+            return None;
+        }
+        let peer = self.round_trips.next_peer(&self.me, self.topology.as_ref().filter(|_| heartbeat)?)?;
+        Some(self.ping(now, &peer))
     }
 
     fn ping(&self, now: Now, peer: &Address) -> Action {
@@ -244,20 +258,34 @@ impl Membership {
         self.part.as_mut().filter(|part| part.topology().generation == generation)
     }
 
-    fn status(&self, now: Now) -> Status {
-        let (told_at, cuts) = &self.cuts;
-        let aged = |cut: &Cut| Cut { age: cut.age.saturating_add(now.uptime - *told_at), ..*cut };
+    fn nodes(&self) -> usize {
+        self.topology.as_ref().map_or(0, |topology| topology.members.len())
+    }
+
+    fn findings(&self, awake: Duration) -> Findings {
+        let missed = self.reach.missed(awake, silence_of_link(self.nodes()));
+        Findings { missed, has_hung_disk: self.gauges.latest.has_hung_disk() }
+    }
+
+    fn try_to_reach(&mut self, now: Now, awake: Duration, peers: &[Address], out: &mut Vec<Action>) {
+        for peer in peers.iter().filter(|peer| **peer != self.me.address) {
+            self.reach.ask(awake, peer);
+            out.push(self.ping(now, peer));
+        }
+    }
+
+    fn status(&self, now: Now, awake: Duration) -> Status {
         Status {
             member: self.me.clone(),
             wall: now.wall,
             witnessed: self.witnessed,
             entered: self.topology.as_ref().map(|topology| topology.generation),
             voted: self.part.as_ref().and_then(Part::voted),
-            measurements: self.measurements,
+            measurements: self.gauges.latest,
             capacity_bytes: self.capacity_bytes,
             held: if self.is_ready(now) { HashRanges::empty() } else { self.held.clone() },
-            reached: self.reached.keys().cloned().collect(),
-            cuts: cuts.iter().map(aged).collect(),
+            reached: self.reach.reached(awake, silence_of_link(self.nodes())),
+            findings: self.findings(awake),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,
             is_preparing: self.preparing != self.prepared,
@@ -269,8 +297,15 @@ impl Membership {
             let reason = self.why_waiting(now);
             self.calls.expire(now.uptime, &reason, out);
         }
-        self.reached.retain(|_, at| now.uptime < *at + STALE);
-        let nodes = self.topology.as_ref().map_or(0, |topology| topology.members.len());
+        let nodes = self.nodes();
+        self.reach.forget_unasked(awake, silence_of_link(nodes));
+        let is_drained = self.notice.as_ref().is_some_and(|(_, notice)| notice.drained);
+        let is_stalled = awake >= self.quiet_since + OVERDUE_TICK && !is_drained;
+        if is_stalled && nodes <= MAX_FULL_SURVEY && self.survey.due(awake, time_limit(nodes) / 3) {
+            let known = self.topology.iter().flat_map(|it| it.members.iter().chain(it.absent.iter().rev()));
+            let peers = Vec::from_iter(known.take(MAX_FULL_SURVEY).map(|node| node.address.clone()));
+            self.try_to_reach(now, awake, &peers, out);
+        }
         // Until a coordinator has answered there is nobody to overwhelm, and joining should be quick.
         let period =
             if self.topology.is_none() && self.notice.is_none() { Duration::ZERO } else { time_limit(nodes) / 3 };
@@ -289,33 +324,30 @@ impl Membership {
                 }
             }
             ToMember::Probe { coordinator, asked } => {
-                let answer = ToCoordinator::Answer { asked, status: self.status(now) };
+                let answer = ToCoordinator::Answer { asked, status: self.status(now, awake) };
                 out.push(Action::Send(coordinator, Message::Coordinator(answer)));
             }
-            ToMember::Notice(notice) => self.take_notice(now, notice, out),
+            ToMember::Notice(notice) => self.take_notice(now, awake, notice, out),
             ToMember::Prepare(at, preparation) => self.prepare(at, preparation, out),
             ToMember::DrainRefused { address, reason } => self.calls.drain_refused(&address, &reason, out),
             ToMember::Ping { from, sent } => {
-                out.push(Action::Send(from, Message::Member(ToMember::Pong { from: self.me.address.clone(), sent })));
+                let pong = ToMember::Pong { from: self.me.address.clone(), sent, findings: self.findings(awake) };
+                out.push(Action::Send(from, Message::Member(pong)));
             }
-            ToMember::Pong { from, sent } => {
-                self.round_trips.observe(now.uptime.saturating_sub(sent));
-                let asked = self.notice.as_ref().is_some_and(|(_, notice)| notice.must_reach.contains(&from));
-                if asked {
-                    self.reached.insert(from, now.uptime);
-                }
+            ToMember::Pong { from, sent, findings } => {
+                self.round_trips.observe(&from, now.uptime.saturating_sub(sent));
+                self.reach.hear(awake, &from, findings);
             }
         }
     }
 
-    fn take_notice(&mut self, now: Now, mut notice: Notice, out: &mut Vec<Action>) {
+    fn take_notice(&mut self, now: Now, awake: Duration, notice: Notice, out: &mut Vec<Action>) {
         if notice.excluded && self.part.take_if(|part| part.topology().generation < notice.generation).is_some() {
             self.committed_at = None;
             let drained = notice.drained || notice.shed;
             out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained }));
         }
-        out.extend(notice.must_reach.iter().map(|peer| self.ping(now, peer)));
-        self.cuts = (now.uptime, std::mem::take(&mut notice.cuts));
+        self.try_to_reach(now, awake, &notice.must_reach, out);
         self.notice = Some((now.uptime, notice));
     }
 
@@ -358,7 +390,7 @@ impl Membership {
         self.input.take_if(|_| after.opened != before.opened);
         if after.committed > before.committed {
             self.witnessed.time = after.committed;
-            self.cuts = Default::default();
+            (self.reach, self.quiet_since) = (Reach::default(), awake);
             (self.committed_at, self.notice) = (Some(now.uptime), None);
         }
         if after.revision > before.revision {
@@ -384,7 +416,11 @@ impl Membership {
         let Some(me) = topology.nodes().find(|node| *topology.member(*node) == self.me) else { return };
         self.witnessed = Witnessed { generation: topology.generation, time: topology.start };
         (self.committed_at, self.notice) = (None, None);
-        self.reached.clear();
+        self.reach.doubt();
+        // What it did while it was left out has cost the ticks nothing.
+        if self.part.is_none() && !self.gauges.latest.has_failing_disk() {
+            self.gauges.latest.delays = Default::default();
+        }
         self.catalog = topology.catalog.clone();
         self.part = Some(Part::new(topology.clone(), me, awake));
         self.topology = Some(topology.clone());

@@ -56,6 +56,7 @@ impl World {
             hoped.into_iter().for_each(|event| self.after_on(ms(0), host, Local::Coordinator(term, Box::new(event))));
         }
         if term == self.log.term {
+            self.judge_proposal(&command);
             self.log.proposed.push_back(command);
             let delay = self.up_to(ms(4)) + self.hosts[host].sync_takes.min(ms(500));
             self.after(delay, Event::Log(Step::Replicate(term)));
@@ -150,6 +151,7 @@ impl World {
     }
 
     fn append(&mut self, leader: HostId, command: Command) -> Checked<Option<Ledger>> {
+        self.unrest.harm.take().map_or(Ok(()), Err)?;
         let before = self.log.ledger.topology.clone();
         let reply = self.log.ledger.apply(command.clone()).map(|_| self.log.ledger.clone());
         if reply.is_some() {
@@ -210,8 +212,7 @@ impl World {
         let stamp = repr::Stamp(self.log.term);
         let settings = Settings { address, expect: shape.nodes, fan_out: shape.fan_out, evaluator: 0, stamp };
         if let Some(process) = &mut self.hosts[host].process {
-            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800))
-                .after_failing_disk(process.membership.disk_failed_at);
+            let coordinator = Coordinator::new(settings, self.log.ledger.clone(), process.turns.clone(), ms(800));
             process.coordinator = Some((self.log.term, coordinator));
         }
         self.tell_coordinator(host, None, coordinator::Event::Voters(voters))
