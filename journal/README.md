@@ -511,6 +511,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A producer's array was rounded](bugs/bug-new-a-producers-array-was-rounded.md)
 - [A RANGE of months differed in a view](bugs/bug-new-a-range-of-months-differed-in-a-view.md)
 - [A reader's failing condition saw past a view](bugs/bug-new-a-failing-condition-saw-past-a-view.md)
+- [A reader's materialized view had no barrier if someone else had planned it](bugs/bug-new-a-restored-view-had-no-barrier.md)
 - [A replaced view gave a time of a standstill](bugs/bug-new-a-replaced-view-gave-a-time-of-a-standstill.md)
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
 - [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
@@ -528,6 +529,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Guesses at a password were not slowed](bugs/bug-new-guesses-at-a-password-were-not-slowed.md)
 - [Kubernetes removed the next pod before the last one's copies were whole](bugs/bug-new-kubernetes-removed-pods-before-copies-were-whole.md)
 - [`round` did not round nanoseconds](bugs/bug-new-round-did-not-round-nanoseconds.md)
+- [SCRAM ignored a request to act as another user](bugs/bug-new-scram-ignored-a-request-to-act-as-another.md)
 - [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
 - [A command ignored `--user` without `--credentials`](bugs/bug-new-a-command-ignored-its-user.md)
