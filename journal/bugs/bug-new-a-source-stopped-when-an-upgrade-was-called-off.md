@@ -8,6 +8,6 @@
 
 **Fix:** They have their old meaning again, and the new one has a field of its own.
 
-**Test:** `test_a_domain_is_noted_as_the_last_release_would_so_that_an_upgrade_can_be_called_off` in `tests/connectors/test_postgres_source_ddl.py`. The finder's case, with the real release, passed too.
+**Test:** Removed with its subject, since earlier releases refuse folders of format 4. `a_domain_over_an_array_of_enums_is_the_same_type_as_earlier_releases_stored` checks that what they stored is read.
 
 **Cost:** None.

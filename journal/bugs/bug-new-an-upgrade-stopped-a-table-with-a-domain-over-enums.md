@@ -8,6 +8,6 @@
 
 **Fix:** The column stays text, and its labels are watched from then on. They are stored under a name that the last release passes over, so an upgrade can still be called off.
 
-**Test:** `a_domain_over_an_array_of_enums_is_the_same_type_to_both_releases` in `crates/connectors/src/postgres/source/drift.rs`.
+**Test:** `a_domain_over_an_array_of_enums_is_the_same_type_as_earlier_releases_stored` in `crates/connectors/src/postgres/source/drift.rs`.
 
 **Cost:** None.

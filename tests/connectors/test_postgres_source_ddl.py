@@ -224,13 +224,6 @@ def test_a_domain_becomes_its_base_type(source, domain, values):
     source.check_equal("SELECT count(DISTINCT v), max(v)::text FROM {}")
 
 
-def test_a_domain_is_noted_as_the_last_release_would_so_that_an_upgrade_can_be_called_off(source, tmp_path):
-    source.create("CREATE DOMAIN word AS text; CREATE DOMAIN email AS word; CREATE TABLE t (v email)")
-    deltrie("backup", tmp_path, "--at", source.node.address).check_returncode()
-    stored = b"".join(file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()).replace(b"\\", b"")
-    assert b'"base_oid":%d,"declared":null,' % source.upstream.sql("SELECT 'word'::regtype::oid")[0] in stored
-
-
 def test_a_bpchar_without_a_length_ignores_its_trailing_blanks(source):
     source.create(f"CREATE TABLE t AS SELECT max('ab'::char(4)) AS code; {FULL}")
     source.check_equal("SELECT count(*) FROM {} WHERE code = 'ab'")

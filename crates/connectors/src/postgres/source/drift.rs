@@ -172,7 +172,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_domain_over_an_array_of_enums_is_the_same_type_to_both_releases() {
+    fn a_domain_over_an_array_of_enums_is_the_same_type_as_earlier_releases_stored() {
         let shape = |more: &str| -> Shape {
             let table = r#""oid": 1, "schema": "s", "name": "t", "is_partitioned": false, "sends_whole_rows": false,
                 "files": [], "version": "", "membership": "", "key": []"#;
@@ -180,10 +180,10 @@ mod tests {
                 r#""number": 1, "name": "v", "type_oid": 20002, "modifier": -1, "base_oid": 20001, "version": """#;
             serde_json::from_str(&format!(r#"{{{table}, "columns": [{{{column}{more}}}]}}"#)).unwrap()
         };
-        let now = shape(r#", "facts": 1, "enum_type": {"name": "role", "is_array": true, "labels": [[1, "a"]]}"#);
+        let enum_type = r#"{"name": "role", "is_array": true, "labels": [[1, "a"]]}"#;
+        let [now, stored] =
+            ["enum_type", "inner_enum"].map(|name| shape(&format!(r#", "facts": 1, "{name}": {enum_type}"#)));
         assert_eq!(shape("").drift(&now), Drift::Widened);
-        let stored = now.to_json().unwrap();
-        assert!(!stored.contains("enum_type"));
-        assert_eq!(serde_json::from_str::<Shape>(&stored).unwrap(), now);
+        assert_eq!(stored, now);
     }
 }

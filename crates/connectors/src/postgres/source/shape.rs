@@ -107,11 +107,12 @@ pub struct Column {
     pub modifier: i32,
     /// The type itself, or what is beneath all its domains.
     pub base: Option<Base>,
-    /// The same beneath only one, which is all that the first release knows.
+    /// The same beneath only one, which is all that a shape of the first release has.
     #[serde(flatten)]
     pub outer_base: Base,
     /// The name of its base, unless that was made in SQL. Only this tells one extension's type from another.
     pub type_name: Option<String>,
+    /// 7f0a0307 stored one that is deep within a domain under another name.
     #[serde(alias = "inner_enum")]
     pub enum_type: Option<Enum>,
     /// Whether its values are printed with the names of tables, roles or the like.
@@ -153,19 +154,6 @@ impl Shape {
     /// Its name in the upstream's SQL.
     pub fn sql_name(&self) -> String {
         format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))
-    }
-
-    /// As it is stored. The first release sees no enum deep within a domain, and would take one for a change of type.
-    pub fn to_json(&self) -> serde_json::Result<String> {
-        let mut json = serde_json::to_value(self)?;
-        for (position, column) in self.columns.iter().enumerate() {
-            let seen_base = |it: &Enum| if it.is_array { column.type_oid } else { column.outer_base.oid };
-            if column.enum_type.as_ref().is_some_and(|it| seen_base(it) != column.base().oid) {
-                let stored = &mut json["columns"][position];
-                stored["inner_enum"] = stored.as_object_mut().and_then(|it| it.remove("enum_type")).into();
-            }
-        }
-        Ok(json.to_string())
     }
 
     /// Their positions. It is empty if the table has none, or one that is not all published.

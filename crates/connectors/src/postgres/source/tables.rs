@@ -57,7 +57,7 @@ impl Followed {
     }
 
     pub fn save(&self, source: &mut Connector) -> Result<()> {
-        source.notes.insert(note_name(&self.relation), self.shape.to_json().map_err(Error::internal)?);
+        source.notes.insert(note_name(&self.relation), serde_json::to_string(&self.shape).map_err(Error::internal)?);
         Ok(())
     }
 
