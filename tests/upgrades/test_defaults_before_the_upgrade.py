@@ -5,7 +5,7 @@ import contextlib
 import psycopg
 import pytest
 from harness import deltrie, eventually
-from samples import altered_default, two_versions, unpack
+from samples import ARCHIVES, altered_default, two_versions, unpack
 from samples.first_version import running
 
 
@@ -70,3 +70,10 @@ def test_an_upgrade_refuses_only_the_retractions_that_could_miss(lone, tmp_path)
         deltrie("load", tmp_path / "later", "--at", lone.address).check_returncode()
         for each in (node, lone):
             assert [retract(each, table) for table in ("altered", "unaltered")] == [False, True]
+
+
+def test_a_key_from_a_sequence_is_not_taken_for_an_altered_default(lone, tmp_path):
+    [archive] = [it for it in ARCHIVES if it.name == "format-3.tar.xz"]
+    deltrie("load", unpack(archive, tmp_path)[1], "--at", lone.address).check_returncode()
+    [orders] = [str(row) for row in lone.sql("SELECT * FROM pg_definitions") if "CREATE TABLE shop.orders" in str(row)]
+    assert "PRIMARY KEY (id)" in orders and "HAD OTHER DEFAULT" not in orders

@@ -53,7 +53,9 @@ impl Relation {
 
     /// The positions of the columns that a retraction may leave to a default, and that tell rows apart.
     pub fn steady_defaults(&self) -> BTreeSet<usize> {
-        let is_steady = |&at: &usize| self.rules[at].default.is_some() && !self.default_varies(at);
+        let is_steady = |&at: &usize| {
+            self.rules[at].default.is_some() && !self.default_varies(at) && !self.has_default_of_sequence(at)
+        };
         (0..self.rules.len()).filter(is_steady).filter(|&at| self.tells_rows_apart(at)).collect()
     }
 
