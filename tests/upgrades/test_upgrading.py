@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness import BINARY, Subscriber, builds, deltrie, eventually, expect_status
+from harness.sinks import failure, times_in, wait_delivered
 
 DAY = "SELECT to_char(DATE '2024-03-06', 'Day')"
 
@@ -77,3 +78,36 @@ def test_all_nodes_start_on_another_build_unnamed_and_keep_no_result_of_the_last
         resumed.next()
     node.sql("DELETE FROM days")
     assert node.sql(query) == node.sql("SELECT * FROM negative_rows('names')") == []
+
+
+def test_kafka_sinks_go_on_through_a_named_upgrade_and_a_views_says_what_to_do_after_another(start_cluster, other, broker):
+    cluster = start_cluster(nodes=2, workers=1)
+    node, of_table, of_view = cluster[0], broker.topic(), broker.topic()
+    node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    node.sql(f"CREATE SINK of_table FROM t INTO KAFKA ({of_table.options})")
+    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({of_view.options})")
+    wait_delivered(node, 2)
+
+    for each in cluster.nodes:
+        builds.install(each, other)
+        each.restart()
+        cluster.wait_settled()
+    for each in cluster.nodes:
+        each.flags = [flag for flag in each.flags if not str(flag).startswith("--upgrade")]
+    cluster.restart_all()
+    node.sql("INSERT INTO t VALUES (2)")
+    wait_delivered(node, 2)
+
+    for each in cluster.nodes:
+        builds.install(each, BINARY)
+    cluster.restart_all()
+    node.sql("INSERT INTO t VALUES (4)")
+    why = eventually(lambda: "upgrade" in (why := failure(node)) and why, what="the sink's error")
+    assert "DROP SINK" in why and "replace = true" in why and "Subscribe" not in why
+    assert [*times_in(of_view).values()] == [[(1, 1)], [(1, -1), (3, 1)]]
+
+    node.sql("DROP SINK s")
+    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({of_view.options}, replace = true)")
+    wait_delivered(node, 2)
+    assert [(it["row"]["sum"], it["diff"]) for it in of_view.values()[3:]] == [(7, 1)]
+    assert [*times_in(of_table).values()] == [[(1, 1)], [(2, 1)], [(4, 1)]]

@@ -121,6 +121,10 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             let hint = "Mend the rows, and then let the sink pass over that time: ALTER SINK ... SET (merge = true), and RESUME.";
             return Err(Failure::Stop(error.with_hint(hint)));
         }
+        if !D::CAN_START_OVER && delivery.committed.is_some() && error.hint.as_deref() == Some(Start::SNAPSHOT_HINT) {
+            let hint = "The sink can't go on. DROP SINK, and create it again with a new topic, or with replace = true if its consumers can take a second snapshot.";
+            return Err(error.with_hint(hint).into());
+        }
         let is_of_a_past_time = error.sqlstate == node::OUT_OF_RANGE || error.sqlstate.as_str().starts_with("22");
         if is_of_a_past_time && error.hint.is_none() && delivery.committed.is_some() && !feed.merge {
             let hint = "Once its relation can be read again, ALTER SINK ... SET (merge = true) passes over the times at which it could not.";

@@ -6,6 +6,8 @@ use control::Resource;
 use repr::Time;
 use sql::{Error, SqlState};
 
+use crate::Start;
+
 /// A failure is being handled. A statement that fails so took no effect; a producer's batch is in doubt.
 pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;
 /// A newer stream has taken over the producer.
@@ -67,18 +69,19 @@ pub(crate) fn other_evaluator(time: Time) -> Error {
         OUT_OF_RANGE,
         format!("time {time} is from before an upgrade to a build that may evaluate SQL differently"),
     )
-    .with_hint("Changes might not add up with the rows of that time. Subscribe again, with a snapshot.")
+    .with_detail("Changes might not add up with the rows of that time.")
+    .with_hint(Start::SNAPSHOT_HINT)
 }
 
 pub(crate) fn query_changed() -> Error {
     Error::new(OUT_OF_RANGE, "an upgrade has changed the results of a function in this subscription")
-        .with_hint("Subscribe again, with a snapshot.")
+        .with_hint(Start::SNAPSHOT_HINT)
 }
 
 pub(crate) fn never_committed(time: Time, last_before: Time) -> Error {
     Error::new(OUT_OF_RANGE, format!("time {time} was never committed here; the last before it is {last_before}"))
         .with_detail("If a subscriber was given that time, it came from another cluster, or from writes that are lost.")
-        .with_hint("Subscribe again, with a snapshot.")
+        .with_hint(Start::SNAPSHOT_HINT)
 }
 
 pub(crate) fn failed_meanwhile(after: Time, failure: &Error) -> Error {

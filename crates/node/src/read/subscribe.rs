@@ -60,6 +60,11 @@ pub enum Start {
     SnapshotAt(Time),
 }
 
+impl Start {
+    /// The hint of every error after which only a snapshot will do.
+    pub const SNAPSHOT_HINT: &str = "Subscribe again, with a snapshot.";
+}
+
 /// Some of the changes at one time, in `Scan::schema`'s columns.
 #[derive(Clone, Debug)]
 pub struct Change {
