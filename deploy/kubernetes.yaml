@@ -12,6 +12,7 @@
 #   deltrie init --at 127.0.0.1:7400 --expect 3 --credentials secrets
 #
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
+# To upgrade, change the image and set DELTRIE_UPGRADE=OLD,NEW in one update (see docs/operations.md).
 # A rolling update restarts pods without draining them, so each pauses the cluster as a failure does. It stops at
 # the first pod if the changelog says that a release needs all nodes stopped. Then delete all the pods at once.
 #

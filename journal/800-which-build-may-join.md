@@ -41,3 +41,18 @@ The order of the two does not matter, since a node that is refused can't tell wh
 
 A stop of all nodes without the flag computes every view again, and subscribers and sinks of views start over or stop, even for a release that only mends a crash. The flag avoids that.
 No speed was measured. The options that lost were reasoned about, and not built.
+
+## An independent check by a model
+
+Three secure nodes had producers, both kinds of source, a PostgreSQL sink and three Kafka sinks, one of them paused. Two nodes went to a named build and back. Then all went to it, and were killed
+and started without the flag. Every row was there once, and every sink went on.
+
+An unnamed node that restarted alone stayed out, and said what to type. With an unnamed majority, two of three and three or four of five, neither side served, and every node that was asked named the other build.
+The new side waited for all its voters, since most of them had restarted. The cluster of three came back once its last node had the same build.
+
+A Kafka sink of a view could not go on after that, and [gave advice that nobody could follow](bugs/bug-new-a-sink-was-told-to-subscribe-again.md). Letting it go on would send retractions that may match no earlier message.
+Starting over by itself would double every row for a consumer that adds them up. So its owner decides, and the error has the statements.
+
+The digest was checked without a build: a clone of what `./test package` commits has the same `crates` and `Cargo.lock`, and the paths that are hashed are relative.
+
+The fault test's upgrade has the same schedule, clients and checks as before, and its other build must now be named too. It has lost only the second form of a message, which no release sends.

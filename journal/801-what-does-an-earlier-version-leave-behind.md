@@ -40,3 +40,14 @@ The rehearsed message is gone, so no test sends two forms of one. The benchmark 
 
 No test can build an old release, so `tests/samples` has archives: three secure nodes' folders with a backup and a dump, and a folder that was killed between its raise and its rebuild.
 The tests of the first three also pass with 7f0a0307 itself, so they ask for nothing that it did not do.
+
+## An independent check by a model
+
+Three secure nodes of 7f0a0307 had tables with and without keys, altered defaults, sequences, views, indexes, a hot key, a user's grants, a secret, a PostgreSQL source and sink, two Kafka sources and three Kafka sinks.
+They were killed under two producers, in the middle of a load of 3,000,000 rows, and started on this build. A second run also killed one to three nodes at random, eight times within 1.2 s of each start.
+
+In both, each acknowledged batch was there once, no sequence repeated a value, and the rights were the same. The sources, the PostgreSQL sink and the table's Kafka sink caught up, and the load went on from its place.
+The old program's backup and dump were restored, its folder of backups took a new one, and its `backup` command was refused. The tutorials' commands are those of 7f0a0307, and one message differs.
+
+It found [the hint of a view's Kafka sink](bugs/bug-new-a-sink-was-told-to-subscribe-again.md), and [a mark on every serial key](bugs/bug-new-an-upgrade-marked-every-serial-key.md).
+A source's shapes were still written so that a4d8d79 could read them. That code is gone, and what it stored is still read.
