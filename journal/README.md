@@ -274,6 +274,10 @@ latter, so some that are named here are not in the history.
 
 **Doing no harm, and saying why ticks are late**
 
+- [860](860-when-does-a-remedy-cost-more-than-its-trouble.md) When does a remedy cost more than its trouble?
+- [861](861-when-is-a-slow-node-as-bad-as-a-dead-one.md) When is a slow node as bad as a dead one?
+- [862](862-can-one-table-judge-health.md) Can one table judge health?
+- [863](863-how-much-sooner-could-a-lost-machine-go.md) How much sooner could a lost machine go?
 - [875](875-what-may-a-returning-node-cost-the-others.md) What may a returning node cost the others?
 - [876](876-what-must-entering-a-generation-wait-for.md) What must entering a generation wait for?
 - [890](890-how-does-a-tick-say-what-it-waited-for.md) How does a tick say what it waited for?
@@ -505,6 +509,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A load mixed two versions of its file](bugs/bug-new-a-load-mixed-two-versions-of-its-file.md)
 - [A load went on without its first rows](bugs/bug-new-a-load-went-on-without-its-first-rows.md)
 - [A new file was refused for its rows](bugs/bug-new-a-new-file-was-refused-for-its-rows.md)
+- [A node stayed out for a minute after its connections had stopped being reset](bugs/bug-new-a-node-stayed-out-after-its-connections-were-reset.md)
 - [A node's folder had enough to sign in as any user](bugs/bug-new-a-folder-had-enough-to-sign-in.md)
 - [A null value did not delete its row](bugs/bug-new-a-null-value-did-not-delete-its-row.md)
 - [A paused pod was ready before it had caught up](bugs/bug-new-a-paused-pod-was-ready-before-it-had-caught-up.md)
@@ -514,12 +519,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A reader's materialized view had no barrier if someone else had planned it](bugs/bug-new-a-restored-view-had-no-barrier.md)
 - [A replaced view gave a time of a standstill](bugs/bug-new-a-replaced-view-gave-a-time-of-a-standstill.md)
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
+- [A sink was told to subscribe again](bugs/bug-new-a-sink-was-told-to-subscribe-again.md)
 - [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
 - [A summer's date fell in the bucket before](bugs/bug-new-a-summer-date-fell-in-the-bucket-before.md)
 - [A wildcard that libpq takes was refused](bugs/bug-new-a-wildcard-that-libpq-takes-was-refused.md)
 - [An aggregate sorted `regclass` by name](bugs/bug-new-an-aggregate-sorted-regclass-by-name.md)
 - [An attached partition passed for new after a crash](bugs/bug-new-an-attached-partition-passed-for-new-after-a-crash.md)
 - [An impostor got the upstream's password](bugs/bug-new-an-impostor-got-the-upstreams-password.md)
+- [An upgrade marked every serial key](bugs/bug-new-an-upgrade-marked-every-serial-key.md)
 - [An upsert was stored and deleted by different keys](bugs/bug-new-an-upsert-was-stored-and-deleted-by-different-keys.md)
 - [Another batch passed for a duplicate](bugs/bug-new-another-batch-passed-for-a-duplicate.md)
 - [Arrays and defaults compared stored types as text](bugs/bug-new-arrays-and-defaults-compared-stored-types-as-text.md)
