@@ -21,7 +21,7 @@ That switch is the only change that was tried on those machines. The rest was re
 which lost 27 to 59% of their time. Six of them helped and four hurt: the median tick averaged 424 ms before, and 439 after. One machine had busy loops, and held ticks to 560 ms at worst. Without it they took 703.
 While loading, half of the victims had lost more to their own tunnel than to their host, and the rate fell from 15 million a second to about 10.
 Under overload the cluster held 9.1 million for 33 s, shed a machine, and then took 1.9 for 20 s and 5.4 after that. One heir computed for 1.5 s in a single tick, and was later 2% idle where the cluster was 50%.
-The guard for overload ([343](343-when-is-a-slow-or-silent-node-not-to-blame.md)) asked for at most 25% idle time, and barriers had left 39%.
+The guard for overload ([343](343-when-is-a-slow-node-not-to-blame.md)) asked for at most 25% idle time, and barriers had left 39%.
 
 **Planned generations came at the worst moments,** since only a generation's first 3 s were protected. A node was let in 4 s after another's disk had been flagged, and entering then waited 3.6 s for that disk.
 Another was let in while a delayed machine held ticks at 429 ms. Every link was dialled again, one batch for a copy took 1.9 s, and the tick 2.7 s. Each generation also began the checkpoint again,
