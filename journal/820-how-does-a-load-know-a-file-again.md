@@ -72,6 +72,6 @@ These held:
   also after `ADD COLUMN`, and refused after a change of type or a `TRUNCATE`.
 
 A file that 7f0a0307 had loaded came in again if it had since been sorted anew, or had been given a label then and none now. The load remarks that it takes it as new.
-To refuse those would take a label for every new file of such a table, for ever.
+To refuse those would take a label for every new file of such a table, for ever. [We chose that after all](bugs/bug-new-an-earlier-releases-file-was-loaded-again.md).
 
 It also loaded 119 variants of a CSV and a JSON file, as spreadsheets and people save them, twice each. None was doubled or misread, and 41 were refused with their cause.

@@ -40,4 +40,4 @@ remains is the digest in a Kafka source's position, and the time in a PostgreSQL
 as floats, as a dictionary and as `large_string`. It was refused with its rows swapped, or with an empty text for its NULL. Nothing was found.
 
 The positions of sources were read, and left. Their 28 and 31 bits are asked only after an upstream has lost or replaced its log, and only
-of a message at the very same offset, or a commit that ends at the very same byte. Such an accident is missed at most once in 2^28.
+of a message at the very same offset, or a commit that ends at the very same byte. Such an accident is missed at most once in 2^28. [They were widened after all](bugs/bug-new-a-sources-fingerprint-was-short.md).

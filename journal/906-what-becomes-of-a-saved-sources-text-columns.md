@@ -24,3 +24,4 @@ gives other types. The hint says to write `column::text`, or to create the sourc
 ## The cost
 
 A saved view that compares such a column goes on comparing texts, and the columns that saved views pass on are `TEXT`. A source that is paused or stopped has no such note until it runs.
+[921](921-what-becomes-of-a-saved-view-that-goes-by-a-text.md) ends these.

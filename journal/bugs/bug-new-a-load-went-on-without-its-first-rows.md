@@ -8,4 +8,4 @@
 
 **Test:** `test_a_killed_load_does_not_go_on_without_its_first_rows_once_its_table_is_filled_again` in `tests/loading/test_killed_loads.py`.
 
-**Cost:** One mark for each load into an empty table. If something else than a load fills a truncated table first, nothing knows, and the load only says how many rows it passed over.
+**Cost:** One mark for each load into an empty table. If something else fills the table first, [the truncation's own record](bug-new-a-load-went-on-after-a-truncation-and-a-write.md) tells.

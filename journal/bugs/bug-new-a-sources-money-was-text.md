@@ -8,4 +8,4 @@
 
 **Test:** `tests/connectors/test_postgres_source_types.py`
 
-**Cost:** A saved source keeps its text columns until it is created again. New queries and views can't compare them, but saved views do. See [906](../906-what-becomes-of-a-saved-sources-text-columns.md).
+**Cost:** A saved source keeps its text columns until it is created again. No query or view can compare them. See [906](../906-what-becomes-of-a-saved-sources-text-columns.md).

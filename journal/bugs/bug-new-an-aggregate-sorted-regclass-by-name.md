@@ -4,8 +4,8 @@
 
 **Cause:** Such a value is held as its name, and only comparisons and a query's own `ORDER BY` took its number.
 
-**Fix:** These take its number too. `min` and `max` give that number, as in PostgreSQL.
+**Fix:** These take its number too. `min` and `max` give that number, as in PostgreSQL. `array_agg(DISTINCT ...)`, `mode` and `percentile_disc` work on the numbers, and their results are named again.
 
 **Test:** `test_aggregates_and_windows_sort_references_by_number` in `tests/clients/test_catalog_queries.py`.
 
-**Cost:** None. An aggregate with `DISTINCT` still lists them by name.
+**Cost:** `json_agg(DISTINCT ...)` of one is refused, for `to_json(array_agg(DISTINCT ...))`.

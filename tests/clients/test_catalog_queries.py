@@ -449,8 +449,26 @@ def test_aggregates_and_windows_sort_references_by_number(alike):
             f"SELECT min(oid::regtype)::int, max(oid::regtype)::text {types}",
             f"SELECT string_agg(typname, ' ' ORDER BY oid::regtype DESC) {types}",
             f"SELECT typname, rank() OVER (ORDER BY oid::regtype), max(oid::regtype) OVER ()::text {types}",
+            f"SELECT array_agg(DISTINCT oid::regtype)::text, count(DISTINCT oid::regtype) {types}",
+            f"SELECT array_agg(DISTINCT nullif(oid, 20)::regtype ORDER BY nullif(oid, 20)::regtype DESC)::text {types}",
+            f"SELECT to_json(array_agg(DISTINCT oid::regtype))::text, max(DISTINCT oid::regtype)::text {types}",
+            f"SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY oid::regtype)::text {types}",
+            f"SELECT greatest(oid::regtype, 21::regtype)::text, least(oid::regtype, 21::regtype)::text {types} ORDER BY oid",
         ]
     )
+
+
+def test_no_position_is_guessed_in_an_array_that_was_cast_from_a_vector(alike, db):
+    rows = "FROM pg_index JOIN pg_constraint ON conindid = indexrelid WHERE indrelid = 't'::regclass"
+    passed = f"FROM (SELECT indkey, indkey::int2[] AS k, conkey {rows}) s"
+    known = "(indkey::int2[])[0], conkey[1], k @> conkey, cardinality(k), (information_schema._pg_expandarray(k)).n"
+    assert not alike(["CREATE TABLE t (n INT, m INT, PRIMARY KEY (m, n))", f"SELECT {known} {passed}"])
+    uses = ["k[1]", "k[0:0]", "array_lower(k, 1)", "array_position(k, 1::int2)", "generate_subscripts(k, 1)"]
+    queries = [f"SELECT {use} {passed}" for use in uses] + [f"SELECT (coalesce(indkey::int2[], conkey))[1] {rows}"]
+    queries += [f"SELECT i {passed}, generate_subscripts(k, 1) i", f"SELECT (SELECT indkey::int2[] {rows})[1]"]
+    for query in queries:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="Pass the vector on"):
+            db.execute(query)
 
 
 def test_a_foreign_key_is_shown_with_the_names_of_today(alike):

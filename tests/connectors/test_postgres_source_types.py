@@ -1,10 +1,13 @@
 """What a source makes of the types that nothing here computes with."""
 
+import re
 import tarfile
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import ROOT, deltrie, eventually
+from harness.clients import read
 from harness.following import Following
 from harness.postgres_source import use_new_database
 from harness.upstream import Upstream
@@ -135,14 +138,44 @@ def test_nor_does_a_tables_definition_go_by_that_order(db, column):
     db.execute("ALTER TABLE restored ADD note TEXT")
 
 
-def test_a_source_whose_columns_were_saved_as_text_goes_on_and_so_does_a_view_that_sorts_a_stored_type(
+def refusal(node, query):
+    try:
+        node.sql(query)
+    except psycopg.errors.UndefinedFunction as error:
+        return str(error)
+    return ""
+
+
+def test_a_saved_view_that_goes_by_a_stored_types_text_fails_alone_until_it_is_created_again(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    with tarfile.open(ROOT / "tests/samples/stored-types.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    deltrie("restore", tmp_path / "backup", "--at", cluster[0].address).check_returncode()
+    for node in cluster[0], cluster[1]:
+        eventually(lambda node=node: refusal(node, "SELECT * FROM dear"))
+        for view, cause in {"dear": "dear", "counted": "dear", "dearest": "dearest", "sorted": "sorted", "first": "first"}.items():
+            why = refusal(node, f"SELECT * FROM {view}")
+            assert f'view "{cause}" goes by the text' in why and "create it again" in why
+        assert refusal(node, "SELECT id FROM passed WHERE price > '$50'")
+        assert refusal(node, "CREATE MATERIALIZED VIEW more AS SELECT * FROM first")
+        assert node.sql("SELECT * FROM passed") == [(1, "$9.00")] and node.sql("SELECT * FROM amounts") == [(9,)]
+    for query in ["SELECT * FROM dear", "SELECT * FROM sorted"]:
+        with pytest.raises(pa.ArrowException, match="goes by the text"):
+            read(node, query)
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="goes by the text"):
+        node.sql("SUBSCRIBE counted")
+    node.sql("CREATE OR REPLACE MATERIALIZED VIEW dear AS SELECT id FROM shop.t WHERE translate(fee::text, '$,', '')::numeric > 50")
+    assert node.sql("SELECT * FROM counted") == [(0,)]
+
+
+def test_a_source_whose_columns_were_saved_as_text_goes_on(
     source, start_cluster, tmp_path
 ):
     with tarfile.open(ROOT / "tests/samples/stored-types.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     node = source.node
     deltrie("restore", tmp_path / "backup", "--at", node.address).check_returncode()
-    assert node.sql("SELECT * FROM shouted") == [("(1,A)",)] and node.sql("SELECT * FROM first") == [("$1",)]
+    assert node.sql("SELECT * FROM shouted") == [("(1,A)",)]
     source.publish(SETUP)
     node.sql(f"ALTER SOURCE shop SET (connection = '{source.upstream.url}')")
     node.sql("ALTER SOURCE shop RELOAD")
@@ -165,5 +198,9 @@ def test_a_source_whose_columns_were_saved_as_text_goes_on_and_so_does_a_view_th
         deltrie(command, tmp_path / f"new-{command}", "--at", node.address).check_returncode()
         restored = deltrie(back, tmp_path / f"new-{command}", "--at", other.address)
         assert restored.returncode == 0, restored.stderr
-        for query in ["SELECT * FROM shop.t ORDER BY id", "SELECT * FROM shouted", "SELECT * FROM first"]:
+        for query in ["SELECT * FROM shop.t ORDER BY id", "SELECT * FROM shouted", "SELECT * FROM own ORDER BY fee::text"]:
             assert other.sql(query) == node.sql(query)
+        assert refusal(other, "SELECT * FROM first")
+    # The position has the whole time of its last commit, and its backup keeps that.
+    files = [path.read_bytes() for path in (tmp_path / "new-backup").rglob("*") if path.is_file()]
+    assert any(re.search(rb"fingerprint\W+\d+\W+digest\W+\d{15}", file) for file in files)

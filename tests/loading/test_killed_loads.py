@@ -98,6 +98,53 @@ def test_a_killed_load_does_not_go_on_without_its_first_rows_once_its_table_is_f
     assert db.execute("SELECT DISTINCT n FROM t").fetchall() == [(2,)]
 
 
+@pytest.mark.parametrize(
+    "emptying",
+    [
+        "TRUNCATE t; INSERT INTO t VALUES (2)",
+        "DELETE FROM t; INSERT INTO t VALUES (2)",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; INSERT INTO t VALUES (2); ALTER TABLE t RENAME m TO k; COMMIT",
+    ],
+)
+def test_a_killed_load_does_not_go_on_once_a_statement_has_emptied_its_table(cluster, db, tmp_path, emptying):
+    db.execute("CREATE TABLE t (n INT)")
+    words = ["load", tmp_path / "a.csv", "--table", "t", "--at", cluster[1].address]
+    (tmp_path / "a.csv").write_text("n\n" + "1\n" * 20_000_000)
+    kill_and_alter(db, words, "ADD m INT")
+    db.execute(emptying)
+    assert "has been emptied since" in deltrie(*words).stderr
+    assert db.execute("SELECT DISTINCT n FROM t").fetchall() == [(2,)]
+
+
+def test_a_killed_load_goes_on_after_a_truncation_that_came_before_it_or_was_rolled_back(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    words = ["load", tmp_path, "--table", "t", "--at", cluster[0].address]
+    (tmp_path / "a.csv").write_text("n\n3\n")
+    deltrie(*words).check_returncode()
+    db.execute("TRUNCATE t; INSERT INTO t VALUES (2)")
+    (tmp_path / "a.csv").unlink()
+    (tmp_path / "b.csv").write_text("n\n" + "1\n" * 5_000_000)
+    kill_and_alter(db, words, "ADD m INT")
+    db.execute("BEGIN; TRUNCATE t; ROLLBACK")
+    db.execute("BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DELETE FROM t WHERE n = 2; COMMIT")
+    deltrie(*words).check_returncode()
+    assert db.execute("SELECT n, count(*) FROM t GROUP BY n").fetchall() == [(1, 5_000_000)]
+
+
+def test_a_killed_load_does_not_go_on_if_its_table_was_emptied_while_it_ran(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    words = ["load", tmp_path / "a.csv", "--table", "t", "--at", cluster[0].address]
+    (tmp_path / "a.csv").write_text("n\n" + "1\n" * 20_000_000)
+    with subprocess.Popen([BINARY, *words]) as run:
+        eventually(lambda: run.poll() is not None or count(db) > 0)
+        run.send_signal(signal.SIGSTOP)
+        db.execute("TRUNCATE t")
+        run.send_signal(signal.SIGCONT)
+        eventually(lambda: run.poll() is not None or count(db) > 0)
+        run.kill()
+    assert "was emptied while that ran" in deltrie(*words).stderr
+
+
 @pytest.mark.parametrize("way", ["in place", "by a rename"])
 def test_no_row_is_loaded_from_a_file_that_was_written_anew_during_its_load(cluster, db, tmp_path, way):
     db.execute("CREATE TABLE t (n INT)")

@@ -30,16 +30,22 @@ def check_batches(node):
 def check_loads(node, folder):
     before = counts(node)
     assert before == {1: 1, 2: 1, 3: 1, 4: 1, 5: 32_768, 6: 32_768}
-    for name, lines in [("whole.csv", [1, 2, 7]), ("malformed.csv", [7, *[6] * 40_000])]:
+    changed = [("whole.csv", [1, 2, 7]), ("whole.csv", [2, 1]), ("malformed.csv", [7, *[6] * 40_000])]
+    for name, lines in [*changed, ("labelled.csv", FILES["labelled.csv"]), ("new.csv", [8])]:
         assert "--label" in load(node, folder, name, lines).stderr
     for name, *options in [["whole.csv"], ["shop=1/part.csv"], ["labelled.csv", "--label", "old"]]:
         assert "Added nothing" in load(node, folder, name, FILES[name], *options).stdout
     assert "was used for other bytes" in load(node, folder, "whole.csv", [2, 1]).stderr
     assert counts(node) == before
     for _ in range(2):
-        for name, lines in [("interrupted.csv", FILES["interrupted.csv"]), ("malformed.csv", [6] * 40_001), ("new.csv", [8])]:
+        for name, lines in [("interrupted.csv", FILES["interrupted.csv"]), ("malformed.csv", [6] * 40_001)]:
             load(node, folder, name, lines).check_returncode()
+        load(node, folder, "new.csv", [8], "--label", "new").check_returncode()
         assert counts(node) == before | {5: 40_000, -5: 1, 6: 40_001, 8: 1}
+    # No earlier row outlasts this, so no file can double one.
+    node.sql("TRUNCATE t; INSERT INTO t VALUES (9)")
+    load(node, folder, "newer.csv", [10]).check_returncode()
+    assert counts(node) == {9: 1, 10: 1}
 
 
 # One test, since the sample's node has a fixed port.

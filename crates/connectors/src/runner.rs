@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use node::Node;
 use session::Frontend;
-use sql::{Connector, ConnectorObject, Error, Result};
+use sql::{Connector, ConnectorObject, Error, Result, System};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -50,11 +50,20 @@ impl Drop for Running {
     }
 }
 
+/// A paused source's tables can be read, so it must be known what their texts stand for.
+async fn note_types(node: Node, source: u64) {
+    while let Err(error) = crate::postgres::source::note_stored_as_text(&node, source).await {
+        tracing::debug!(%error, "a paused source's types are left for the next try");
+        tokio::time::sleep(MAX_RETRY_PAUSE).await;
+    }
+}
+
 pub async fn run(frontend: Arc<Frontend>) -> Infallible {
     let node = &frontend.node;
     tokio::spawn(crate::sink::watch_quotas(node.clone()));
     let mut running = BTreeMap::<(u64, u32), Running>::new();
     let mut outboxes = BTreeMap::<u64, AbortOnDropHandle<()>>::new();
+    let mut notes = BTreeMap::<u64, AbortOnDropHandle<()>>::new();
     loop {
         host::next_beat(REVIEW_PERIOD).await;
         let mut members = node.member_incarnations();
@@ -65,6 +74,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
         let catalog = node.known_catalog();
         let mut earlier = std::mem::take(&mut running);
         let mut earlier_outboxes = std::mem::take(&mut outboxes);
+        let mut earlier_notes = std::mem::take(&mut notes);
         for connector in catalog.connectors() {
             members.sort_by_cached_key(|member| xxh3_64_with_seed(&member.to_le_bytes(), connector.id));
             if connector.object() == ConnectorObject::Sink && members[0] == node.incarnation() {
@@ -73,6 +83,13 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
                 outboxes.insert(connector.id, earlier_outboxes.remove(&connector.id).unwrap_or_else(start));
             }
             if connector.is_paused {
+                if (connector.object(), connector.system) == (ConnectorObject::Source, System::Postgres)
+                    && members[0] == node.incarnation()
+                {
+                    let start =
+                        || AbortOnDropHandle::new(frontend.sql_runtime.spawn(note_types(node.clone(), connector.id)));
+                    notes.insert(connector.id, earlier_notes.remove(&connector.id).unwrap_or_else(start));
+                }
                 continue;
             }
             let dealt = (0..connector.tasks).zip(members.iter().cycle());

@@ -127,6 +127,8 @@ struct State {
     held: Used,
     /// What it has emptied as of its snapshot. No later row may be left there.
     truncated: Used,
+    /// What it has emptied in any way, which interrupted loads must learn of.
+    emptied: Used,
     writes: WriteSet,
     staged: Option<staging::Staged>,
     deferred: Deferred,
@@ -369,7 +371,7 @@ impl Transaction {
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.sequences.follow(&self.state.deferred);
         self.state.fetched.clear();
-        for used in [&mut self.state.used, &mut self.state.held, &mut self.state.truncated] {
+        for used in [&mut self.state.used, &mut self.state.held, &mut self.state.truncated, &mut self.state.emptied] {
             used.roll_back_to(self.state.savepoints[index].number);
         }
         self.state.staged.iter_mut().for_each(|staged| staged.roll_back_to(self.state.savepoints[index].number));

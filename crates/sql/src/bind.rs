@@ -38,7 +38,7 @@ mod select;
 mod sequence;
 mod session_window;
 mod set_function;
-mod stored;
+pub(crate) mod stored;
 mod subquery;
 mod table_function;
 mod text;
@@ -122,7 +122,7 @@ pub struct Binder<'a> {
     pub asked_for_zone: bool,
     /// Why the definition may be restored, but not made anew.
     pub objection: Option<Error>,
-    /// Whether it binds a new view only to find one.
+    /// Whether it binds a view only to learn what it makes of a source's texts that stand for stored types.
     is_trial: bool,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
@@ -153,6 +153,7 @@ pub struct Binder<'a> {
     whole_rows: whole_row::WholeRows,
     /// The name of each of the environment's tables that has been bound, by the id of its first column.
     catalog_tables: BTreeMap<usize, String>,
+    vectors: reference::Vectors,
 }
 
 impl<'a> Binder<'a> {
@@ -173,6 +174,7 @@ impl<'a> Binder<'a> {
             asked_for_zone: false,
             objection: None,
             is_trial: false,
+            vectors: reference::Vectors::default(),
             computes_unbuilt_views: session.is_some(),
             has_barriers: false,
             drawn_constants: 0,

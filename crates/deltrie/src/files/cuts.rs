@@ -60,6 +60,11 @@ impl Cuts {
         Self::read(client, load).await?.ok_or_else(|| anyhow::anyhow!("the load's record has just been dropped"))
     }
 
+    /// When the cuts of `load` were stored, which is before its first batch.
+    pub async fn stored_at(client: &mut Client, load: &str) -> Result<Option<u64>> {
+        Ok(client.last_batch(&producer_name(load, "cuts")).await?.map(|(_, time)| time))
+    }
+
     /// Dumps and backups leave them out.
     pub async fn read(client: &mut Client, load: &str) -> Result<Option<Self>> {
         let id @ 1.. = client.last_saved(&producer_name(load, "cuts")).await? else { return Ok(None) };

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use client::{Cluster, OutOfSequence};
+use client::{Client, Cluster, OutOfSequence};
 use connectors::format::position_of;
 use node::Time;
 
@@ -72,8 +72,6 @@ pub async fn run(Arguments { paths, table, format, label, keep_producers, option
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
     let files = identity::files(folders::inputs(&paths, format)?, Some(&*label).filter(|it| !it.is_empty()), &options)?;
     let mut labels = Labels::of(cluster.client(0), table, &files).await?;
-    let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files).await;
-    let earlier = earlier.context("cannot list the loads of earlier releases")?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
     let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
     let mut last_emptied = Register::read(&mut cluster.client(0), format!("emptied {}", table.oid)).await?;
@@ -81,7 +79,9 @@ pub async fn run(Arguments { paths, table, format, label, keep_producers, option
         last_emptied.write(&mut cluster.client(0), time).await?;
         labels.release(time).await?;
     }
-    let last_emptied = last_emptied.value;
+    let last_emptied = last_emptied.value.max(last_truncated(&mut cluster.client(0), table).await?);
+    let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files, last_emptied).await;
+    let earlier = earlier.context("cannot list the loads of earlier releases")?;
     let mut run =
         Run { cluster: &cluster, definition: table, options: &options, labels, earlier, emptied, last_emptied };
     let mut has_repeat = false;
@@ -106,6 +106,16 @@ async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
     Ok(is_empty(cluster, table).await?.then_some(time))
 }
 
+/// When a statement last emptied the table. The cluster keeps that from the first time that this is asked.
+async fn last_truncated(client: &mut Client, table: &Definition) -> Result<Option<u64>> {
+    let record = node::Node::emptying_record(&table.oid);
+    let last = client.last_batch(&record).await?;
+    if last.is_none() {
+        restore::set_numbers(client, &[(record, 1)].into(), true).await?;
+    }
+    Ok(last.filter(|(number, _)| *number > 1).map(|(_, time)| time))
+}
+
 const AGAIN: &str = "To load a file again, name it with a --label that it has not had, such as --label again";
 
 struct Run<'a> {
@@ -116,7 +126,7 @@ struct Run<'a> {
     earlier: Earlier<'a>,
     /// A time at which the table was empty, before this run's files filled it.
     emptied: Option<u64>,
-    /// The last at which any run has found it so. A load from before then can't go on, as its first rows are gone.
+    /// The last at which any run has found it so, or a statement has made it so. A load from before then can't go on, as its first rows are gone.
     last_emptied: Option<u64>,
 }
 
@@ -199,10 +209,15 @@ impl Run<'_> {
     }
 
     async fn require_rows_of(&self, file: &File, load: &str) -> Result<()> {
-        match self.cluster.client(0).last_batch(&send::first_producer(load)).await? {
-            Some((_, loaded_at)) => self.require_rows(file, loaded_at, self.last_emptied).await,
-            None => Ok(()),
-        }
+        let client = &mut self.cluster.client(0);
+        let Some((_, loaded_at)) = client.last_batch(&send::first_producer(load)).await? else { return Ok(()) };
+        self.require_rows(file, loaded_at, self.last_emptied).await?;
+        let began = Cuts::stored_at(client, load).await?.unwrap_or(loaded_at);
+        ensure!(
+            self.last_emptied.is_none_or(|time| time < began || time >= loaded_at),
+            file.may_double("its load is unfinished, and the table was emptied while that ran")
+        );
+        Ok(())
     }
 
     /// Fails if the rows that were loaded at that time are known to be gone, since to go on would report success for them.

@@ -100,7 +100,7 @@ async fn records(node: &Node, time: Time) -> Result<Records> {
         if let Some(name) = record.strip_suffix(POSITION_SUFFIX)
             && let Some(saved) = node.0.serving.saved_batches_at(record, time).await?.pop()
         {
-            positions.insert(name.to_owned(), Position { offset: saved.seq, fingerprint: saved.hash.taken });
+            positions.insert(name.to_owned(), Position::of(saved));
         }
     }
     Ok((numbers, positions))

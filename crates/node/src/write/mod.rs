@@ -7,6 +7,7 @@ mod budget;
 mod cadence;
 mod claim;
 mod content;
+mod emptied;
 mod escalation;
 mod idle;
 mod lock;

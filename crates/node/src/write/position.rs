@@ -30,6 +30,19 @@ pub struct Position {
     pub offset: u64,
     /// By which the source can tell that the upstream's history is still the one that it read. Zero if there is none.
     pub fingerprint: u64,
+    /// All of a digest that the fingerprint has room for only a part of. Earlier releases kept none.
+    #[serde(default)]
+    pub digest: Option<u64>,
+}
+
+impl Position {
+    pub(crate) fn of(saved: Saved) -> Self {
+        Self { offset: saved.seq, fingerprint: saved.hash.taken, digest: saved.hash.sent }
+    }
+
+    fn hashes(self) -> Hashes {
+        Hashes { taken: self.fingerprint, sent: self.digest }
+    }
 }
 
 /// After any error it must be dropped.
@@ -45,10 +58,14 @@ pub struct PositionWriter {
 
 impl PositionWriter {
     pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
-        let (claim, saved) = ingest.claim(&format!("{name}{POSITION_SUFFIX}"), Purpose::TakeOver).await?;
+        Self::of_record(ingest, &format!("{name}{POSITION_SUFFIX}"), permission).await
+    }
+
+    pub(super) async fn of_record(ingest: Arc<Ingest>, record: &str, permission: Permission) -> Result<Self> {
+        let (claim, saved) = ingest.claim(record, Purpose::TakeOver).await?;
         claim.until_settled().await?;
         if saved.iter().any(Saved::is_mark) {
-            return Err(restore_unfinished(name));
+            return Err(restore_unfinished(record.trim_end_matches(POSITION_SUFFIX)));
         }
         let committed = saved.last().copied();
         Ok(Self { ingest, claim: claim.clone(), permission, committed, unreplaced: saved, unanswered: VecDeque::new() })
@@ -56,7 +73,7 @@ impl PositionWriter {
 
     /// The last position that is known to have committed, and when it did.
     pub fn committed(&self) -> Option<(Position, Time)> {
-        self.committed.map(|saved| (Position { offset: saved.seq, fingerprint: saved.hash.taken }, saved.time))
+        self.committed.map(|saved| (Position::of(saved), saved.time))
     }
 
     /// Queues signed batches, which may be none. It waits only while the cluster is busy.
@@ -144,7 +161,7 @@ impl PositionWriter {
         if position.fingerprint == RESTORING_HASH.taken {
             position.fingerprint = 0;
         }
-        let batch = Some((position.offset, Hashes::lone(position.fingerprint)));
+        let batch = Some((position.offset, position.hashes()));
         Ok((
             position,
             Author::Producer { claim: self.claim.clone(), batch, forgets: std::mem::take(&mut self.unreplaced) },
@@ -159,7 +176,7 @@ impl PositionWriter {
     }
 
     fn note_commit(&mut self, position: Position, time: Time) {
-        self.committed = Some(Saved { seq: position.offset, time, hash: Hashes::lone(position.fingerprint) });
+        self.committed = Some(Saved { seq: position.offset, time, hash: position.hashes() });
         self.unreplaced.extend(self.committed);
     }
 }

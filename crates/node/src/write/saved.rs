@@ -28,7 +28,7 @@ const SECOND_ROW: Time = Time(u64::MAX);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hashes {
     pub taken: u64,
-    /// Marks, sources' positions and narrow records have none.
+    /// Marks and narrow records have none. A source's position keeps its digest here.
     pub sent: Option<u64>,
 }
 

@@ -76,6 +76,9 @@ impl Transaction {
         if plan.verb() == Some(Verb::Truncate) && self.has_fixed_time() {
             self.state.truncated.add(&self.as_committed(table).clone(), self.state.savepoints_made)?;
         }
+        if plan.empties_table() {
+            self.state.emptied.add(&self.as_committed(table).clone(), self.state.savepoints_made)?;
+        }
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
         }

@@ -16,6 +16,7 @@ use super::validate::{Checks, conflict};
 use super::write_set::{WriteSet, Writes, coalesced};
 use super::{Isolation, State, Transaction};
 use crate::alter::Attached;
+use crate::introspection::oid;
 use crate::replaced;
 
 impl Transaction {
@@ -108,6 +109,9 @@ impl Transaction {
         let owners_check_keys = state.writes.has_only_inserts() && state.deferred.is_empty() && state.staged.is_none();
         if !owners_check_keys {
             Box::pin(self.claim_keys(&mut state)).await?;
+        }
+        for table in state.emptied.relations() {
+            Box::pin(self.node.note_emptying(oid(table))).await.map_err(not_committed)?;
         }
         state.writes = WriteSet::default();
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
@@ -270,13 +274,13 @@ fn both(first: Permission, second: Permission) -> Permission {
     Arc::new(move |catalog| first(catalog).and_then(|()| second(catalog)))
 }
 
-/// What a commit fails with, after an `error` in staging or filling its new tables.
+/// What a commit fails with, after an `error` in what precedes it, such as filling its new tables.
 pub(super) fn not_committed(error: Error) -> Error {
     // They are swept up if this node is left out of the cluster.
     if ![SqlState::OUTCOME_UNKNOWN, SqlState::UNDEFINED_TABLE].contains(&error.sqlstate) {
         return error;
     }
     Error::new(node::UNAVAILABLE, "the cluster is unavailable, and the transaction was not committed")
-        .with_detail(format!("In preparing its new tables, {}.", error.message))
+        .with_detail(format!("In preparing its commit, {}.", error.message))
         .with_hint("Try again, on any node.")
 }

@@ -47,7 +47,7 @@ impl Binder<'_> {
         let references = Vec::from_iter(self.scopes.iter().map(|scope| scope.references));
         let earlier = self.scope().subqueries.len();
         let set_aside = (self.scope().grouping.take(), self.scope().windows.take());
-        let mut call = self.aggregate_call(clauses)?;
+        let (mut call, reference) = self.aggregate_of_numbers(clauses)?;
         (self.scope().grouping, self.scope().windows) = set_aside;
         let subqueries = self.scope().subqueries.split_off(earlier);
 
@@ -68,13 +68,18 @@ impl Binder<'_> {
             call.order = scope.order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
         }
         grouping.subqueries.extend(subqueries);
-        call.expand(name, &mut |aggregate, data_type| {
+        let result = call.expand(name, &mut |aggregate, data_type| {
             if let Some((column, _)) = grouping.aggregates.iter().find(|(_, known)| *known == aggregate) {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
+        })?;
+        Ok(match reference {
+            Some(own) if result.data_type().item().is_some() => self.convert(result, &own.array()),
+            Some(own) => self.convert(result, &own),
+            None => result,
         })
     }
 
@@ -93,7 +98,13 @@ impl Binder<'_> {
         self.call("concat", parts)
     }
 
+    /// For a window, which has neither `DISTINCT` nor `WITHIN GROUP`.
     pub(super) fn aggregate_call(&mut self, clauses: &CallClauses) -> Result<Call> {
+        Ok(self.aggregate_of_numbers(clauses)?.0)
+    }
+
+    /// A call that sorts references and gives them is one of their numbers. Their type then comes with it.
+    fn aggregate_of_numbers(&mut self, clauses: &CallClauses) -> Result<(Call, Option<SqlType>)> {
         use ast::{FunctionArg::Unnamed, FunctionArgExpr};
         let CallClauses { ref name, args, distinct, order_by, within_group: _, filter, over: _ } = *clauses;
         let earlier = self.scope().subqueries.len();
@@ -123,7 +134,20 @@ impl Binder<'_> {
         let mut order = Vec::new();
         for (key, direction) in sort_keys(order_by)? {
             let key = self.decided(key).and_then(|key| self.with_order(key))?;
-            order.push((if distinct { key } else { self.as_number(key) }, direction));
+            order.push((self.as_number(key), direction));
+        }
+        let sorts_values = distinct && name != "count" || matches!(name.as_str(), "mode" | "percentile_disc");
+        let reference =
+            args.first().map(Scalar::data_type).filter(|it| sorts_values && matches!(it, SqlType::Reference(_)));
+        if reference.is_some() && name.contains("json") {
+            let hint = "Write to_json(array_agg(DISTINCT ...)).";
+            return Err(
+                Error::unsupported(format!("{name}(DISTINCT ...) of a {}", args[0].data_type())).with_hint(hint)
+            );
+        }
+        let reference = reference.filter(|_| !matches!(name.as_str(), "min" | "max"));
+        if reference.is_some() {
+            args[0] = self.as_number(args[0].clone());
         }
         if let ("min" | "max", [value]) = (name.as_str(), &mut args[..]) {
             // PostgreSQL has these only for an `oid`, which is what they then give.
@@ -131,7 +155,7 @@ impl Binder<'_> {
                 *value = self.as_number(value.clone());
             }
         }
-        if distinct && order.iter().any(|(key, _)| !args.contains(key)) {
+        if distinct && order.iter().any(|(key, _)| args.iter().all(|arg| self.as_number(arg.clone()) != *key)) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(Error::new(SqlState::new(b"42P10"), message));
         }
@@ -161,14 +185,15 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        Ok(Call {
+        let call = Call {
             args,
             distinct,
             order: order.into_iter().map(sortable).collect(),
             edition: self.edition,
             collection,
             ordered_set,
-        })
+        };
+        Ok((call, reference))
     }
 }
 

@@ -109,6 +109,7 @@ impl Binder<'_> {
                 value = field;
                 continue;
             }
+            self.check_positions(&value)?;
             let starts_at_zero = vector_in(&value).is_some();
             value = as_array(value);
             let mut bound = |bound: Option<&Expr>, otherwise: i64| {

@@ -58,6 +58,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         let takes_vector = functions.iter().any(|function| function.takes.contains(&Type::Is(&SqlType::Vector)));
+        args.first().filter(|_| takes_vector).map_or(Ok(()), |array| self.check_positions(array))?;
         let prepared =
             |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
         let args = &self.with_case_ignored(name, args.iter().map(prepared).collect())?;

@@ -232,6 +232,7 @@ impl Binder<'_> {
         }
         if let Some(rows) = self.rows_of_environment(name)? {
             self.catalog_tables.extend(rows.outputs.first().map(|(_, first)| (first.id, name.to_string())));
+            self.vectors.own_columns.extend(rows.outputs.iter().map(|(_, column)| column.id));
             return Ok(rows);
         }
         self.relation_named(name, site.clone()).or_else(|missing| self.state_of_sequence(name, site).ok_or(missing))

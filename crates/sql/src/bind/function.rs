@@ -95,6 +95,14 @@ impl Binder<'_> {
 
     /// Binds a call by the first entry of the table of functions that takes it.
     pub(super) fn call(&mut self, name: &str, marked: Vec<Scalar>) -> Result<Scalar> {
+        if !self.is_trial {
+            return self.call_as_given(name, marked);
+        }
+        let as_saved = marked.iter().map(|arg| self.as_saved(name, arg.clone())).collect();
+        self.call_as_given(name, marked).or_else(|_| self.call_as_given(name, as_saved))
+    }
+
+    fn call_as_given(&mut self, name: &str, marked: Vec<Scalar>) -> Result<Scalar> {
         let args = Vec::from_iter(marked.iter().map(Scalar::unmarked).cloned());
         let searches = name.starts_with("regexp_") || ["strpos", "replace", "split_part", "translate"].contains(&name);
         if searches && args.iter().any(|arg| arg.data_type() == SqlType::Citext) {

@@ -17,7 +17,7 @@ impl Binder<'_> {
         let ignoring_case = if is_like { Operator::ILikeMatch } else { Operator::RegexIMatch };
         let operator = if text.data_type() == SqlType::Citext { ignoring_case } else { operator };
         let pattern = if is_like { self.implicit(pattern, &SqlType::Text)? } else { self.regex(pattern)? };
-        Ok(build::test(self.implicit(text, &SqlType::Text)?, operator, pattern))
+        Ok(build::test(self.implicit(self.as_saved("like", text), &SqlType::Text)?, operator, pattern))
     }
 
     /// In PostgreSQL a dot matches the end of a line too.

@@ -3,19 +3,44 @@
 //! A reference is held as the name that it is shown by, so printing it, in an array or in JSON too, takes nothing. It
 //! becomes its number where it is compared or sorted, or meets a number.
 
+use std::collections::BTreeSet;
+
 use repr::{Referent, SqlType};
 
 use super::Binder;
 use super::function::no_function;
 use crate::functions::{Builtin, Invocation};
 use crate::scalar::{Column, Op, Scalar, build};
-use crate::{Result, ast, types};
+use crate::{Error, Result, ast, types};
 
 const ITEMS_OF_VECTOR: &str = "items_of_vector";
 /// The name of the type of `_pg_expandarray`'s rows.
 const NUMBERED_ITEM: &str = "record";
 
+/// An array's value does not say where its positions start, though one that was cast from a vector starts at 0.
+#[derive(Default)]
+pub(super) struct Vectors {
+    /// The types that a vector has been cast to.
+    casts: Vec<SqlType>,
+    /// The ids of the columns of the catalog's own tables, whose arrays start at 1.
+    pub own_columns: BTreeSet<usize>,
+}
+
 impl Binder<'_> {
+    /// Fails unless it is known where the positions of `array` start.
+    pub(super) fn check_positions(&self, array: &Scalar) -> Result<()> {
+        let is_known = !self.vectors.casts.contains(&array.data_type())
+            || vector_in(array).is_some()
+            || array.as_literal().is_some()
+            || array.as_column().is_some_and(|column| self.vectors.own_columns.contains(&column.id));
+        if is_known {
+            return Ok(());
+        }
+        Err(Error::unsupported("a position in an array that may have been cast from a vector").with_hint(
+            "Pass the vector on as it is, and cast it where you use its positions, as in (indkey::int2[])[0].",
+        ))
+    }
+
     pub(super) fn type_of_catalog(&self, spelled: &ast::DataType) -> Option<SqlType> {
         self.environment()?;
         let name = types::short_name(spelled);
@@ -41,6 +66,7 @@ impl Binder<'_> {
         self.environment()?;
         let from = value.data_type();
         if from == SqlType::Vector && to.item().is_some() {
+            self.vectors.casts.push(to.clone());
             return Some(self.convert(as_array(value.clone()), to));
         }
         let plural = if to.item().is_some() { "s" } else { "" };
@@ -83,7 +109,9 @@ impl Binder<'_> {
             return Err(no_function("_pg_expandarray", &[array]));
         }
         let item = self.listed_rows("unnest", std::slice::from_ref(&array))?;
+        let casts = std::mem::take(&mut self.vectors.casts);
         let position = self.listed_rows("generate_subscripts", &[array, build::literal(1)])?;
+        self.vectors.casts = casts;
         let [open, comma, close] = ["(", ",", ")"].map(build::literal);
         let text = self.call("concat", vec![open, item, comma, position, close])?;
         Ok(build::cast(text, &SqlType::Opaque(NUMBERED_ITEM.into())))

@@ -236,8 +236,9 @@ impl Catalog {
         Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Make the change where the source reads from."))
     }
 
-    /// Fails if any of `relations` rests on a source's table that can't be read at `time`.
+    /// Fails if any of `relations` rests on a source's table that can't be read at `time`, or goes by a stored type's text.
     pub fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
+        relations.iter().try_for_each(|relation| self.stand_ins(relation).map(drop))?;
         let is_unreadable = |why: &Unreadable| !matches!(why, Unreadable::Before(loaded) if *loaded <= time);
         if !self.connectors().any(|source| source.unreadable.values().any(is_unreadable)) {
             return Ok(());

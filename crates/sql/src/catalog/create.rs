@@ -17,6 +17,7 @@ use super::{
     Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation,
     SearchPath, Table, WrittenName,
 };
+use crate::bind::stored::misreading;
 use crate::bind::{Binder, Bound, refuse};
 use crate::lowering::{Maintainer, Offer};
 use crate::statement::{identifier, parse_view};
@@ -197,8 +198,10 @@ impl Catalog {
         binder.names.unnamed =
             definition.depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
         let bound = binder.plan(&statement.query)?;
-        let objection =
-            |path| binder.objection.take().or_else(|| self.objection_to_text(view, path, &statement.query, &bound));
+        let inherited = binder.named.iter().find_map(|id| self.by_id(*id)?.misreading.clone());
+        view.misreading = binder.objection.as_ref().map(|refusal| misreading(view, refusal)).or(inherited.clone());
+        let own = binder.objection.take().or(inherited);
+        let objection = |path| own.or_else(|| self.objection_to_text(view, path, &statement.query, &bound));
         view.objection = path.and_then(objection);
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;

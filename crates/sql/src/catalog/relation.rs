@@ -64,6 +64,9 @@ pub struct Relation {
     pub(crate) asks_for_zone: bool,
     /// Why it may be restored, but not made anew.
     pub(crate) objection: Option<Error>,
+    /// Why a view can't be read: it or one that it rests on sorts or searches a stored type by its text.
+    pub(crate) misreading: Option<Error>,
+    pub(crate) stand_ins: crate::bind::stored::KnownStandIns,
     /// Whether it would mean something else in the current edition, once a tool has asked.
     pub(crate) needs_its_edition: std::sync::OnceLock<bool>,
     /// The tables whose primary keys let a view use columns that it does not group by.
@@ -185,6 +188,8 @@ impl Relation {
             zone: crate::Zone::default(),
             asks_for_zone: false,
             objection: None,
+            misreading: None,
+            stand_ins: Default::default(),
             needs_its_edition: std::sync::OnceLock::new(),
             grouped_by_key: Vec::new(),
             depends_on: Vec::new(),

@@ -12,7 +12,7 @@ use super::{Prepared, RowStream, bind_unoptimized};
 use crate::budget::{self, Planning};
 use crate::logical_plan::{Origin, Tree};
 use crate::scalar::{Column, Scalar, build};
-use crate::{Catalog, Error, Relation, Result, Scan, Source, Statement, Verb};
+use crate::{Catalog, Error, Relation, Result, Scan, Source, Statement, Verb, ast};
 
 impl Prepared {
     /// If it is a write.
@@ -23,6 +23,12 @@ impl Prepared {
     /// Whether it is a `DELETE` or a `TRUNCATE`, and returns no rows.
     pub fn only_removes(&self) -> bool {
         matches!(self.verb(), Some(Verb::Delete | Verb::Truncate)) && self.schema().fields().is_empty()
+    }
+
+    /// Whether it is a `TRUNCATE`, or a `DELETE` with no condition.
+    pub fn empties_table(&self) -> bool {
+        let Statement::Write(write) = &self.statement else { return false };
+        matches!(&*write.ast, ast::Statement::Delete(ast::Delete { selection: None, .. }))
     }
 
     /// The signed batches of one that [only removes](Self::only_removes), with a count of -1 for each row.

@@ -41,7 +41,7 @@ impl Horizon {
         }
         self.saved = Some(self.moment);
         let since_1970 = self.moment.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        self.writer.send(Position { offset: since_1970.as_millis() as u64, fingerprint: 0 }, &[]).await
+        self.writer.send(Position { offset: since_1970.as_millis() as u64, ..Position::default() }, &[]).await
     }
 }
 

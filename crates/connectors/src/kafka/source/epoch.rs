@@ -18,7 +18,7 @@ pub async fn saved(task: &Task, partition: i32) -> Result<Option<u32>> {
 pub async fn save(task: &Task, partition: i32, epoch: u32) -> Result<()> {
     let (mut writer, offset) = (claim(task, partition, EPOCH_BIT).await?, u64::from(epoch) + 1);
     if writer.committed().is_none_or(|(position, _)| position.offset < offset) {
-        writer.send(Position { offset, fingerprint: 0 }, &[]).await?;
+        writer.send(Position { offset, ..Position::default() }, &[]).await?;
     }
     writer.flush().await
 }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::kafka::messages::Message;
 
-/// A position's fingerprint has the last message's epoch, then its distance from the place, and then its digest.
+/// A position's fingerprint has the last message's epoch, then its distance from the place, and then the start of its digest.
 const DISTANCE_BITS: u32 = 18;
 const DIGEST_BITS: u32 = 28;
 const EPOCH_BITS: u32 = u64::BITS - DISTANCE_BITS - DIGEST_BITS;
@@ -25,7 +25,9 @@ pub struct Place {
 pub struct Landmark {
     pub offset: i64,
     pub epoch: Option<u32>,
-    digest: u32,
+    short_digest: u32,
+    /// A position of an earlier release has none.
+    digest: Option<u64>,
 }
 
 impl Landmark {
@@ -34,19 +36,27 @@ impl Landmark {
         let seed = message.time_ms.unwrap_or_default().cast_unsigned();
         let digest = parts.into_iter().fold(seed, |seed, part| xxh3_64_with_seed(part, seed));
         let epoch = message.epoch.filter(|epoch| (epoch + 1) >> EPOCH_BITS == 0);
-        Self { offset: message.offset, epoch, digest: (digest >> (u64::BITS - DIGEST_BITS)) as u32 }
+        let short_digest = (digest >> (u64::BITS - DIGEST_BITS)) as u32;
+        Self { offset: message.offset, epoch, short_digest, digest: Some(digest) }
+    }
+
+    /// Whether it describes `message`, by all that is known of it.
+    pub fn is_of(self, message: Message) -> bool {
+        let other = Self::of(message);
+        self == Self { digest: self.digest.and(other.digest), ..other }
     }
 }
 
 impl Place {
-    pub fn of(Position { offset, fingerprint }: Position) -> Self {
+    pub fn of(Position { offset, fingerprint, digest }: Position) -> Self {
         let next_offset = offset.cast_signed() - 1;
         let bits = |shift: u32, count: u32| (fingerprint >> shift) as u32 & ((1 << count) - 1);
         let distance = bits(DIGEST_BITS, DISTANCE_BITS);
         let last = (distance > 0).then(|| Landmark {
             offset: next_offset - i64::from(distance),
             epoch: bits(DIGEST_BITS + DISTANCE_BITS, EPOCH_BITS).checked_sub(1),
-            digest: bits(0, DIGEST_BITS),
+            short_digest: bits(0, DIGEST_BITS),
+            digest,
         });
         Self { next_offset, last }
     }
@@ -56,9 +66,10 @@ impl Place {
         let packed = |last: Landmark| {
             let distance = Some(self.next_offset.abs_diff(last.offset)).filter(|it| it >> DISTANCE_BITS == 0)?;
             let epoch = u64::from(last.epoch.map_or(0, |epoch| epoch + 1));
-            Some((epoch << DISTANCE_BITS | distance) << DIGEST_BITS | u64::from(last.digest))
+            Some((epoch << DISTANCE_BITS | distance) << DIGEST_BITS | u64::from(last.short_digest))
         };
-        Position { offset: self.next_offset.unsigned_abs() + 1, fingerprint: self.last.and_then(packed).unwrap_or(0) }
+        let (fingerprint, digest) = self.last.and_then(|last| Some((packed(last)?, last.digest))).unwrap_or_default();
+        Position { offset: self.next_offset.unsigned_abs() + 1, fingerprint, digest }
     }
 }
 
@@ -80,6 +91,20 @@ mod tests {
 
     #[test]
     fn a_position_without_a_fingerprint_is_one_past_its_offset() {
-        assert_eq!(Place::of(Position { offset: 11, fingerprint: 0 }), Place { next_offset: 10, last: None });
+        assert_eq!(Place::of(Position { offset: 11, ..Position::default() }), Place { next_offset: 10, last: None });
+    }
+
+    #[test]
+    fn messages_whose_digests_start_alike_are_told_apart_unless_the_position_is_of_an_earlier_release() {
+        let message =
+            |time_ms| Message { offset: 41, time_ms: Some(time_ms), value: Some(b"{}"), ..Message::default() };
+        let position = |time_ms| Place { next_offset: 42, last: Some(Landmark::of(message(time_ms))) }.position();
+        let mut seen = std::collections::HashMap::new();
+        let (read, twin) = (0..).find_map(|it| Some((seen.insert(position(it).fingerprint, it)?, it))).unwrap();
+
+        let last = Place::of(position(read)).last.unwrap();
+        assert!(last.is_of(message(read)) && !last.is_of(message(twin)));
+        let earlier = Place::of(Position { digest: None, ..position(read) }).last.unwrap();
+        assert!(earlier.is_of(message(read)) && !earlier.is_of(message(-1)));
     }
 }

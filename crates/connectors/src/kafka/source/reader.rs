@@ -12,7 +12,7 @@ use rdkafka::{Message as _, Offset, TopicPartitionList};
 use sql::{Error, Result, SqlState};
 
 use super::order::Order;
-use super::place::{Landmark, Place};
+use super::place::Place;
 use super::start_over;
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::messages::{Message, Messages};
@@ -213,7 +213,7 @@ enum Resumption {
 fn judge(place: Place, epoch: Option<u32>, message: Message) -> Resumption {
     let (end, epoch) = place.last.map_or((place.next_offset, epoch), |last| (last.offset + 1, last.epoch));
     match epoch.zip(message.epoch) {
-        _ if place.last == Some(Landmark::of(message)) => Resumption::Found,
+        _ if place.last.is_some_and(|last| last.is_of(message)) => Resumption::Found,
         _ if message.offset < place.next_offset => Resumption::OtherLog,
         Some((epoch, next)) if next < epoch && place.last.is_some() => Resumption::OtherLog,
         Some((epoch, next)) if next > epoch => Resumption::AskLeader { end, epoch },
@@ -223,6 +223,7 @@ fn judge(place: Place, epoch: Option<u32>, message: Message) -> Resumption {
 
 #[cfg(test)]
 mod tests {
+    use super::super::place::Landmark;
     use super::*;
 
     #[test]

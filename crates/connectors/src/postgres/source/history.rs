@@ -16,40 +16,50 @@ const ANY_TIMELINE: &str = "any";
 /// In place of a time, which always has its highest bit set.
 const NO_COMMIT: u32 = 1;
 
-/// The end of a commit's record, and the low bits of its time.
+/// The end of a commit's record, and its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commit {
     pub end: Lsn,
+    /// Its low bits.
     time: u32,
+    /// A position of an earlier release has none.
+    whole_time: Option<u64>,
 }
 
 impl Commit {
     pub fn new(end: Lsn, time_micros: i64) -> Self {
-        Self { end, time: time_micros as u32 | 1 << 31 }
+        Self { end, time: time_micros as u32 | 1 << 31, whole_time: Some(time_micros.cast_unsigned()) }
     }
 
     /// Stands for whatever came before `end`.
     pub fn any_before(end: Lsn) -> Self {
-        Self { end, time: NO_COMMIT }
+        Self { end, time: NO_COMMIT, whole_time: None }
     }
 
     pub fn is_known(self) -> bool {
         self.time != NO_COMMIT
     }
 
+    /// Whether `replayed` is this commit, by all that is known of it.
+    pub fn is(self, replayed: Self) -> bool {
+        self == Self { whole_time: self.whole_time.and(replayed.whole_time), ..replayed }
+    }
+
     /// The last commit before `position`.
     pub fn before(position: Position) -> Self {
         match position.offset.checked_sub(position.fingerprint >> 32) {
-            Some(end) if position.fingerprint != 0 => Self { end: Lsn(end), time: position.fingerprint as u32 },
+            Some(end) if position.fingerprint != 0 => {
+                Self { end: Lsn(end), time: position.fingerprint as u32, whole_time: position.digest }
+            }
             _ => Self::any_before(Lsn(position.offset)),
         }
     }
 }
 
 pub fn position(at: Lsn, last: Commit) -> Position {
-    let (distance, time) =
-        u32::try_from(at.0 - last.end.0).map_or((u32::MAX, NO_COMMIT), |distance| (distance, last.time));
-    Position { offset: at.0, fingerprint: u64::from(distance) << 32 | u64::from(time) }
+    let (distance, time, digest) = u32::try_from(at.0 - last.end.0)
+        .map_or((u32::MAX, NO_COMMIT, None), |distance| (distance, last.time, last.whole_time));
+    Position { offset: at.0, fingerprint: u64::from(distance) << 32 | u64::from(time), digest }
 }
 
 /// Names a server's history, as a source's notes keep it: its system identifier and its timeline. Also gives the end of its log.
@@ -95,5 +105,14 @@ mod tests {
         let last = Commit::new(Lsn(100), 7);
         assert_eq!(Commit::before(position(Lsn(1 << 32), last)), last);
         assert_eq!(Commit::before(position(Lsn(3 << 32), last)), Commit::any_before(Lsn((2 << 32) + 1)));
+    }
+
+    #[test]
+    fn commits_whose_times_end_alike_are_told_apart_unless_the_position_is_of_an_earlier_release() {
+        let [read, twin, other] = [7, 7 + (1 << 32), 8].map(|time_micros| Commit::new(Lsn(100), time_micros));
+        let saved = position(Lsn(200), read);
+        assert!(Commit::before(saved).is(read) && !Commit::before(saved).is(twin));
+        let earlier = Commit::before(Position { digest: None, ..saved });
+        assert!(earlier.is(read) && !earlier.is(other));
     }
 }

@@ -39,6 +39,7 @@ use crate::task::{Failure, Task};
 use replication::Replication;
 pub(crate) use shape::OTHER_TYPE;
 use tables::EXPIRES_AT;
+pub(crate) use tables::note_stored_as_text;
 use upstream::{NOT_READY, Upstream, slot_name};
 
 /// The note that names the upstream's history.
@@ -106,7 +107,7 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
 
 async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Infallible, Failure> {
     let Task { node, connector, .. } = task;
-    tables::note_stored_as_text(task).await?;
+    note_stored_as_text(node, connector.id).await?;
     let server = Server::of(&task.options)?;
     tables::drop_copies_of_sinks_table(task).await?;
     if writer.committed().is_none() {

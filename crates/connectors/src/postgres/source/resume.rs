@@ -66,7 +66,7 @@ pub async fn open(
     let replayed = if confirmed < at { upstream.while_alive(log.skip_to(at)).await } else { Ok(None) };
     // The slot was confirmed only to places in our log, so the server has that log at least so far.
     let is_ours = match replayed {
-        Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(replayed == last),
+        Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(last.is(replayed)),
         Ok(None) if last.is_known() || confirmed >= last.end => Some(confirmed >= last.end),
         Ok(_) => None,
         Err(error) => return Err(review::pass_over(task, writer, error).await.into()),

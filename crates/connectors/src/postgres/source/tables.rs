@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use node::Node;
 use sql::{
-    Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState, SqlType,
-    Unreadable, Zone, quote_literal,
+    Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
+    SqlType, Unreadable, Zone, quote_literal,
 };
 
 use super::shape::{Enum, Shape};
@@ -100,7 +101,7 @@ pub async fn drop_copies_of_sinks_table(task: &Task) -> Result<()> {
 }
 
 /// Tells the catalog which of our `TEXT` columns stand for stored types, as those of a source that an earlier release made do.
-pub async fn note_stored_as_text(task: &Task) -> Result<()> {
+pub async fn note_stored_as_text(node: &Node, source: u64) -> Result<()> {
     let find = |catalog: &Catalog, source: &Connector| {
         let mut found = BTreeMap::<_, BTreeMap<_, _>>::new();
         for Followed { relation, shape } in Followed::all(catalog, source)? {
@@ -114,12 +115,16 @@ pub async fn note_stored_as_text(task: &Task) -> Result<()> {
         }
         Ok::<_, Error>(found)
     };
-    let catalog = task.node.known_catalog();
-    let source = task.current(&catalog)?;
-    if find(&catalog, source)? == source.stored_as_text {
+    let noted = |catalog: &Catalog| {
+        let Some(source) = catalog.connector_by_id(source) else { return Ok(None) };
+        let stored_as_text = find(catalog, source)?;
+        let is_new = stored_as_text != source.stored_as_text;
+        is_new.then(|| catalog.with_connector(Connector { stored_as_text, ..Connector::clone(source) })).transpose()
+    };
+    if noted(&node.known_catalog())?.is_none() {
         return Ok(());
     }
-    task.alter(|catalog, source| find(catalog, source).map(|found| source.stored_as_text = found)).await
+    node.alter(|catalog| Ok(Altered { catalog: noted(catalog)?, created: None, notices: Vec::new() })).await.map(drop)
 }
 
 pub fn expires_at(source: &Connector) -> Result<Option<&str>> {

@@ -261,7 +261,7 @@ impl Filler {
         let table = self.outbox.table.clone();
         let signed = table.check(&RecordBatch::try_from_iter(columns)?)?;
         self.writes += 1;
-        let (position, batches) = (Position { offset: self.writes, fingerprint: 0 }, [(table, signed)]);
+        let (position, batches) = (Position { offset: self.writes, ..Position::default() }, [(table, signed)]);
         if is_deletion {
             self.writer.send_deletion(position, &batches).await?;
         } else {

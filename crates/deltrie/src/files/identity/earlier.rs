@@ -22,7 +22,6 @@ use crate::files::options::Options;
 use crate::files::restore::is_held_back;
 use crate::files::send::{first_producer, load_of};
 use crate::files::{Definition, current_time};
-use crate::output::remark;
 
 /// Began the names of marks that nothing reads.
 pub const SKETCH: &str = "sketch ";
@@ -36,6 +35,8 @@ pub struct Earlier<'a> {
     /// The identities of the table's loads that no file of this run is known to be. None while a restore keeps them unlisted.
     unclaimed: Option<HashSet<String>>,
     claimed: HashSet<String>,
+    /// The last time at which the table is known to have been empty.
+    last_emptied: Option<u64>,
     /// By each file's id, what the names of its marks end in.
     keys: HashMap<u128, String>,
 }
@@ -47,6 +48,7 @@ impl<'a> Earlier<'a> {
         label: &'a str,
         options: &Options,
         files: &[File],
+        last_emptied: Option<u64>,
     ) -> Result<Self> {
         let (time, prefix) = (current_time(&mut client).await?, table.load_name(""));
         let unclaimed = match client.dump_producers(time).await {
@@ -57,7 +59,8 @@ impl<'a> Earlier<'a> {
                 Some(identities.filter(|identity| !identity.contains(' ')).map(str::to_owned).collect())
             }
         };
-        let mut earlier = Self { client, table, label, unclaimed, claimed: HashSet::new(), keys: HashMap::new() };
+        let mut earlier =
+            Self { client, table, label, unclaimed, claimed: HashSet::new(), last_emptied, keys: HashMap::new() };
         if earlier.unclaimed.as_ref().is_some_and(HashSet::is_empty) {
             return Ok(earlier);
         }
@@ -102,22 +105,26 @@ impl<'a> Earlier<'a> {
         let name = xxh3_128(&serde_json::to_vec(&(file.input.path.file_name(), self.label, values))?);
         let has_stopped = Flag::read(&mut self.client, format!("stop {} {name:032x}", self.table.oid)).await?.is_set();
         ensure!(!has_stopped, file.may_double("an earlier release has loaded a part of a file with this name"));
-        // The longer identities depend on the table's columns and defaults of their day, so not to find one proves nothing.
-        match &self.unclaimed {
-            _ if !self.label.is_empty() => {}
-            None => bail!(file.may_double(
-                "while a restore is unfinished, it can't be told whether an earlier release has loaded it"
-            )),
-            Some(others) if others.iter().any(|identity| identity.len() >= 32) => {
-                bail!(file.may_double(
+        if !self.label.is_empty() {
+            return Ok(None);
+        }
+        // Not to find one proves nothing: the file may have had another first row, or a label.
+        let Some(others) = &mut self.unclaimed else {
+            bail!(
+                file.may_double(
+                    "while a restore is unfinished, it can't be told whether an earlier release has loaded it"
+                )
+            )
+        };
+        while let Some(other) = others.iter().next().cloned() {
+            let last = self.client.last_batch(&first_producer(&self.table.load_name(&other))).await?;
+            ensure!(
+                last.is_none_or(|(_, time)| Some(time) <= self.last_emptied),
+                file.may_double(
                     "it may be one of the files that an earlier release has loaded without recording their names"
-                ))
-            }
-            Some(others) if !others.is_empty() => remark!(
-                "{} is taken as new, since no file that an earlier release has loaded had its name and its first row",
-                file.input.path.display()
-            ),
-            Some(_) => {}
+                )
+            );
+            others.remove(&other);
         }
         Ok(None)
     }
