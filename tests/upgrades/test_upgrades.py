@@ -348,7 +348,7 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
     results = json.loads(report.read_text())
     assert results["answers"]["right"] and results["phases"][0]["restarted_subscribers"] == 0, output
     logs = "".join(each.log() for each in cluster.nodes)
-    assert set(re.findall(r'for the cluster.s new version view="(.*)"', logs)) == {"labels"}
+    assert set(re.findall(r'for the cluster.s new version, or with barriers view="(.*)"', logs)) == {"labels"}
     assert built_since(node, before["time"] - 1) == {"labels"}
     for view, subscriber in zip(views, subscribers):
         assert subscriber.contents == snapshot(node, f"SELECT * FROM {view}").contents
