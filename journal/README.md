@@ -271,6 +271,8 @@ latter, so some that are named here are not in the history.
 - [905](905-when-does-the-catalog-prove-a-partitions-birth.md) When does the catalog prove a partition's birth?
 - [906](906-what-becomes-of-a-saved-sources-text-columns.md) What becomes of a saved source's text columns?
 - [910](910-what-did-real-debezium-show-of-the-declarations.md) What did real Debezium show of the declarations?
+- [920](920-how-does-a-load-learn-that-its-table-was-emptied.md) How does a load learn that its table was emptied?
+- [921](921-what-becomes-of-a-saved-view-that-goes-by-a-text.md) What becomes of a saved view that goes by a text?
 
 **Doing no harm, and saying why ticks are late**
 
@@ -280,6 +282,7 @@ latter, so some that are named here are not in the history.
 - [863](863-how-much-sooner-could-a-lost-machine-go.md) How much sooner could a lost machine go?
 - [875](875-what-may-a-returning-node-cost-the-others.md) What may a returning node cost the others?
 - [876](876-what-must-entering-a-generation-wait-for.md) What must entering a generation wait for?
+- [877](877-how-should-a-new-owner-get-its-shards.md) How should a new owner get its shards?
 - [890](890-how-does-a-tick-say-what-it-waited-for.md) How does a tick say what it waited for?
 
 ## Bugs
@@ -503,10 +506,12 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A failed flush at exit was only printed](bugs/bug-new-a-failed-flush-at-exit-was-only-printed.md)
 - [A false alert while a source reloaded](bugs/bug-new-a-false-alert-while-a-source-reloads.md)
 - [A file was doubled by its other name](bugs/bug-new-a-file-was-doubled-by-its-other-name.md)
+- [A former voter keeps secrets in the clear](bugs/bug-new-a-former-voter-keeps-clear-secrets.md)
 - [A Kafka source guessed units and scales](bugs/bug-new-a-kafka-source-guessed-units-and-scales.md)
 - [A Kafka source skipped what it should have asked about](bugs/bug-new-a-kafka-source-skipped-what-it-should-have-asked-about.md)
 - [A Kafka source took hidden settings for the defaults](bugs/bug-new-a-kafka-source-took-hidden-settings-for-the-defaults.md)
 - [A load mixed two versions of its file](bugs/bug-new-a-load-mixed-two-versions-of-its-file.md)
+- [A load went on after a truncation and a write](bugs/bug-new-a-load-went-on-after-a-truncation-and-a-write.md)
 - [A load went on without its first rows](bugs/bug-new-a-load-went-on-without-its-first-rows.md)
 - [A new file was refused for its rows](bugs/bug-new-a-new-file-was-refused-for-its-rows.md)
 - [A node stayed out for a minute after its connections had stopped being reset](bugs/bug-new-a-node-stayed-out-after-its-connections-were-reset.md)
@@ -519,12 +524,16 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A reader's materialized view had no barrier if someone else had planned it](bugs/bug-new-a-restored-view-had-no-barrier.md)
 - [A replaced view gave a time of a standstill](bugs/bug-new-a-replaced-view-gave-a-time-of-a-standstill.md)
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
+- [A saved view compared a stored type's text](bugs/bug-new-a-saved-view-compared-a-stored-types-text.md)
 - [A sink was told to subscribe again](bugs/bug-new-a-sink-was-told-to-subscribe-again.md)
+- [A source's fingerprint was short](bugs/bug-new-a-sources-fingerprint-was-short.md)
 - [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
 - [A summer's date fell in the bucket before](bugs/bug-new-a-summer-date-fell-in-the-bucket-before.md)
+- [A vector that was cast to an array started at 1](bugs/bug-new-a-cast-vector-started-at-one.md)
 - [A wildcard that libpq takes was refused](bugs/bug-new-a-wildcard-that-libpq-takes-was-refused.md)
 - [An aggregate sorted `regclass` by name](bugs/bug-new-an-aggregate-sorted-regclass-by-name.md)
 - [An attached partition passed for new after a crash](bugs/bug-new-an-attached-partition-passed-for-new-after-a-crash.md)
+- [An earlier release's file was loaded again](bugs/bug-new-an-earlier-releases-file-was-loaded-again.md)
 - [An impostor got the upstream's password](bugs/bug-new-an-impostor-got-the-upstreams-password.md)
 - [An upgrade marked every serial key](bugs/bug-new-an-upgrade-marked-every-serial-key.md)
 - [An upsert was stored and deleted by different keys](bugs/bug-new-an-upsert-was-stored-and-deleted-by-different-keys.md)
@@ -1070,6 +1079,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [JSON's null and SQL's were one key in a topic](bugs/bug-new-two-nulls-were-one-key.md)
 - [Two loads shared a label in an empty table](bugs/bug-new-two-loads-shared-a-label-in-an-empty-table.md)
 - [Two searches of a `CITEXT` minded case](bugs/bug-new-two-searches-of-citext-minded-case.md)
+- [Two spellings of a stored value are two keys and two groups](bugs/bug-new-two-spellings-of-a-stored-value-are-two-keys.md)
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)
