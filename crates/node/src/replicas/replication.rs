@@ -121,6 +121,7 @@ impl Replication {
             owned.iter().filter(|range| gained.covers(**range)).filter_map(base_bytes).sum()
         };
         self.lasting.enter(local_topology);
+        self.undo_sizes.lock().set_owned(owned.iter().copied().collect());
         let keeping = &mut *self.keeping.lock();
         keeping.enter(topology.generation, topology.checkpoints);
         keeping.churn.enter(owned.iter().copied().collect(), topology.start, saved_bytes);
@@ -221,7 +222,7 @@ impl Replication {
 
     /// What it would take of this disk to roll back all staged writes.
     pub fn undo_bytes(&self) -> u64 {
-        self.undo_sizes.lock().total_bytes()
+        self.undo_sizes.lock().total_bytes(self.workers.spill.room_bytes())
     }
 
     /// What the ballast has left for deletes, from when they have no other room until the disk has room to spare again.
