@@ -15,6 +15,9 @@ machine, no function then had over 4%. The largest were the walks over all arran
 and its kin), which are steps times arrangements, but a few nanoseconds each.
 
 **Test:** `tests/subscriptions/test_many_followed_views.py`
+It failed once in its set-up, at a load of about 140 on 32 cores: one statement that creates 50 views beside 700 others was refused after 17 s, while ticks went on committing,
+seconds apart. With half a core for each node such statements took up to 4.5 s in 12 runs of an unoptimised build, and they grow with the views that exist. That cost is not mended.
+The test is unchanged, but runs with nothing beside it.
 
 **Cost:** A reader that waits for a view whose input fails hears of that in the next tick, and not after the next step.
 

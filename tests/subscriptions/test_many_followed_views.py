@@ -9,7 +9,7 @@ import threading
 import pytest
 from harness import eventually
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.alone]
 
 
 @contextlib.contextmanager
