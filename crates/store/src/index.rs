@@ -126,6 +126,8 @@ pub(crate) struct Index {
     pub files: BTreeMap<u64, Listing>,
     /// Snapshots that are synced and replace nothing yet, by their numbers. Nothing is claimed for them.
     pub pending: BTreeMap<u64, Listing>,
+    /// Key hashes whose snapshots are given up if they were begun before the file with that number. None is in two entries.
+    given_up: Vec<(HashRanges, u64)>,
     /// Until one is entered, the log's tail may hold ticks that never committed.
     pub entered: Option<Origin>,
     /// As of the generation that is entered.
@@ -288,8 +290,23 @@ impl Index {
         })
     }
 
-    /// Lists a pending snapshot, in place of any other of its key hashes and checkpoint.
-    pub fn add_pending(&mut self, snapshot: Listing) {
+    /// Gives up the snapshots of `key_hashes` that are pending, and those that are being written.
+    pub fn give_up_pending(&mut self, key_hashes: &HashRanges) {
+        let everything = Span::new(key_hashes.clone(), Time::MIN, Time::MAX);
+        self.pending.values_mut().for_each(|listing| listing.release(&everything));
+        self.given_up.retain_mut(|(earlier, _)| {
+            *earlier = earlier.difference(key_hashes);
+            !earlier.is_empty()
+        });
+        self.given_up.push((key_hashes.clone(), self.next_number));
+    }
+
+    /// Lists a pending snapshot, less what was given up since it was begun, in place of any other of its key hashes and checkpoint.
+    pub fn add_pending(&mut self, mut snapshot: Listing) {
+        let number = snapshot.file.number;
+        for (key_hashes, _) in self.given_up.iter().filter(|(_, next_number)| number < *next_number) {
+            snapshot.release(&Span::new(key_hashes.clone(), Time::MIN, Time::MAX));
+        }
         let through = snapshot.times().1;
         let taken = Span::new(snapshot.spans.key_hashes(), Time::MIN, through);
         for other in self.pending.values_mut().filter(|other| other.times().1 == through) {

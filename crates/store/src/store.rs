@@ -291,11 +291,11 @@ impl Store {
         Snapshot::of(self, index.pending.values().rfind(is_it)?)
     }
 
-    /// Gives up the pending snapshots of `key_hashes`. It never blocks, since it leaves deleting them to the caller.
+    /// Gives up the pending snapshots of `key_hashes`, and any that have been begun, since a sync can't be called back.
+    /// It never blocks, since it leaves deleting them to the caller.
     pub fn discard_pending(&self, key_hashes: &HashRanges) -> Replaced {
-        let everything = Span::new(key_hashes.clone(), Time::MIN, Time::MAX);
         let mut index = self.0.index.lock();
-        index.pending.values_mut().for_each(|listing| listing.release(&everything));
+        index.give_up_pending(key_hashes);
         Replaced(index.collect())
     }
 

@@ -436,6 +436,29 @@ fn a_copy_is_the_same_file_and_counts_only_with_every_section_in_order() {
 }
 
 #[test]
+fn a_snapshot_that_was_being_finished_when_its_shard_was_given_up_is_not_pending_afterwards() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    let begin = |range| store.begin_snapshot(description(range, Time::MIN, Time(5))).unwrap();
+    let [late, other] = [LEFT, RIGHT].map(begin);
+    store.discard_pending(&LEFT.into());
+    late.finish().unwrap();
+    other.finish().unwrap();
+    assert!(store.pending(LEFT, Time(5)).is_none() && store.pending(RIGHT, Time(5)).is_some());
+    assert_eq!(files(directory.path()).len(), 1);
+
+    // Nor does it take the place of the new owner's, whatever else has been given up since.
+    let late = begin(LEFT);
+    store.discard_pending(&HashRanges::all());
+    let own = crate::Description { id: crate::SnapshotId(77), ..description(LEFT, Time::MIN, Time(5)) };
+    let own = store.begin_snapshot(own).unwrap();
+    store.discard_pending(&RIGHT.into());
+    own.finish().unwrap();
+    late.finish().unwrap();
+    assert_eq!(store.pending(LEFT, Time(5)).unwrap().description().id.0, 77);
+}
+
+#[test]
 fn no_damaged_head_or_chunk_is_passed_on_to_a_copy() {
     for at in [3, 20, 2_000, 1 << 20, 2_500_000] {
         let directory = tempdir().unwrap();

@@ -206,12 +206,16 @@ impl World {
     fn tick(&mut self, parts: &[(Range<u8>, usize)], failing: Option<u32>) {
         let record = self.make_tick(parts);
         let has_cuts_to_make = self.store.index().files.values().any(|listing| listing.void_after.is_some());
-        let failing = failing.filter(|_| !has_cuts_to_make);
         let log_bytes = |world: &Self| world.store.usage().unwrap().log_bytes as usize;
         let before = log_bytes(self);
         let (result, calls) = with_failure(failing, || self.store.append(&record));
-        assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
-        self.tail_bytes = if has_cuts_to_make { 1 } else { log_bytes(self) - before };
+        // A cut that fails costs only room. A tick that has cuts to make is the first of its segment.
+        let has_failed = failing.is_some_and(|failing| failing < calls);
+        assert!(result.is_err() == has_failed || (has_failed && has_cuts_to_make));
+        let index = self.store.index();
+        let segment_bytes = index.active.map_or(0, |number| index.files[&number].bytes as usize);
+        drop(index);
+        self.tail_bytes = if has_cuts_to_make { segment_bytes } else { log_bytes(self) - before };
         assert!(self.store.index().files.values().all(|listing| listing.void_after.is_none()));
         match result {
             Ok(()) => self.saved.extend(self.held.clone().map(|unit| (unit, record.time))),
