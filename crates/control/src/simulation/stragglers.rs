@@ -345,6 +345,21 @@ fn the_owner_of_a_hot_key_is_not_mistaken_for_a_slow_machine() {
 }
 
 #[test]
+fn members_that_are_all_saturated_keep_a_node_that_is_slow_to_answer_until_they_have_time_to_spare() {
+    for running_percent in [85, 100] {
+        let mut world = loaded(shape(8));
+        for host in 0..8 {
+            *world.machine(host) = Machine { work: ms(400), running_percent, ..Machine::default() };
+        }
+        world.run_for(ms(3_000)).unwrap();
+        world.afflict(5, Trouble::Distant);
+        assert_eq!(world.count_during(ms(120_000)).0, 0, "{}", world.story.join("\n"));
+        (0..8).for_each(|host| world.machine(host).running_percent = 50);
+        assert!(world.time_until(|world| !world.is_member(5)) < ms(8_000));
+    }
+}
+
+#[test]
 fn overload_sheds_no_node_for_its_queues_or_its_cores_but_a_slow_disk_or_link_still_goes() {
     for trouble in [Trouble::Distant, Trouble::SlowDisk] {
         let mut world = loaded(shape(8));

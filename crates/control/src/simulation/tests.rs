@@ -315,8 +315,10 @@ fn a_node_that_is_killed_every_four_seconds_is_let_in_each_time() {
 
 #[test]
 fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_key_hash_and_ticks_go_on() {
-    let (mut world, mut last_evicted_in) = (settled(shape(5)), None);
-    for _ in 0..100 {
+    let mut world = settled(shape(5));
+    let first = world.topology().generation.0;
+    let mut last_evicted_in = None;
+    for kill in 1..=100 {
         world.crash(|host| host == 4, true, ms(1000));
         let (began, ticks) = (world.now, world.history.ticks());
         world.time_until(|world| !world.is_member(4));
@@ -326,6 +328,7 @@ fn a_node_that_is_killed_every_three_seconds_costs_no_other_its_key_hash_and_tic
         world.run_for(began + ms(3000) - world.now).unwrap();
         let ticks = world.history.ticks() - ticks;
         assert!(generations <= 3 && ticks > 0, "{generations} generations, {ticks} ticks");
+        assert!(world.topology().generation.0 - first <= 3 * kill && world.is_member(4), "after {kill} kills");
     }
     assert_eq!(Vec::from_iter(world.history.evictions.keys()), [&4]);
     world.await_repair(ms(30_000)).unwrap();

@@ -69,11 +69,18 @@ pub(super) fn symptoms(node: &Measurements, median: &Measurements) -> impl Itera
     symptoms.into_iter().flatten()
 }
 
+/// Whether a member's own work leaves it less time than a delay may cost for ever. Round trips then don't set the pace, and
+/// may only be the queues of an overload, which one machine fewer would make worse.
+fn has_no_time_to_wait(member: &Measurements) -> bool {
+    member.cores_idle_percent.saturating_add(member.cores_taken_percent) < 100 / Delay::LEAK
+}
+
 /// The time that a node has cost the ticks by its `slowness`, and the others have not.
 fn cost(slowness: Slowness, node: &Measurements, median: &Measurements, tick_age: Duration) -> Duration {
     let delay: fn(Delays) -> Delay = match slowness {
         Slowness::Pausing { .. } => |it| it.pauses,
         Slowness::SlowDisk { .. } => |it| it.disk,
+        Slowness::Distant { .. } if has_no_time_to_wait(median) => return Duration::ZERO,
         Slowness::Distant { .. } => |it| it.link,
         Slowness::ShortOfCores { taken_percent } if taken_percent >= STARVED_PERCENT => return tick_age,
         Slowness::ShortOfCores { .. } => return Duration::ZERO,
