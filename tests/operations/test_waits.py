@@ -4,6 +4,8 @@ There are three nodes and three copies, so no node can be left out.
 """
 
 import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually
@@ -88,3 +90,25 @@ def test_a_seconds_waits_add_up_to_its_freshness(start_cluster):
     )
     freshness_ms, waited_ms = map(sum, zip(*seconds, strict=True))
     assert waited_ms == pytest.approx(freshness_ms, rel=0.25)
+
+
+def test_the_coordinators_own_pauses_count_in_full(start_cluster):
+    [node] = start_cluster(nodes=1, flags=["--copies", 1]).nodes
+    node.sql("CREATE TABLE t (a int)")
+
+    def stand_still():
+        for _ in range(6):
+            time.sleep(1.5)
+            node.pause()
+            time.sleep(1.5)
+            node.resume()
+
+    with ThreadPoolExecutor() as pool, node.connect() as connection:
+        pauses = pool.submit(stand_still)
+        while not pauses.done():
+            connection.execute("INSERT INTO t VALUES (1)")
+    seconds = node.sql(
+        "SELECT freshness_ms, sum(ms) FROM system.history JOIN system.waits USING (time) "
+        "WHERE freshness_ms > 1400 GROUP BY time, freshness_ms"
+    )
+    assert seconds and all(waited_ms > freshness_ms / 2 for freshness_ms, waited_ms in seconds), seconds

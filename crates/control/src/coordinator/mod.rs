@@ -9,6 +9,7 @@ mod clocks;
 mod draft;
 mod health;
 mod pace;
+mod paths;
 mod prepare;
 mod review;
 mod run;

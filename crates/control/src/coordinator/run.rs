@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use exchange::{Cause, CriticalPath, Wait};
 use repr::{Parity, Time};
 
 use super::Action;
 use super::pace::{self, Pace};
+use super::paths::Paths;
 use crate::clock::{Every, HEARTBEAT, LATE, OVERDUE_TICK, WINDOW};
 use crate::ledger::{Command, Ledger, ReplicaReport};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
@@ -44,8 +44,7 @@ pub(super) struct Run {
     /// The count of updates as of the last commit, and when it last rose.
     updates: (u64, Duration),
     proposing: bool,
-    /// Of the open ticks on which all have voted, up to the last vote's arrival.
-    paths: BTreeMap<Time, CriticalPath>,
+    paths: Paths,
     broadcasts: Vec<BroadcastCommand>,
     /// For each member, the number of its next order.
     broadcasts_taken: Vec<u64>,
@@ -83,7 +82,7 @@ impl Run {
             late_at: None,
             updates: (0, now),
             proposing: false,
-            paths: BTreeMap::new(),
+            paths: Paths::new(topology.node_at(&topology.coordinator).map(|node| node.0)),
             broadcasts: Vec::new(),
             broadcasts_taken: vec![0; topology.members.len()],
             change: None,
@@ -106,6 +105,7 @@ impl Run {
 
     /// Call this before any event, since that may be the commit of a tick that this process has held up by a pause.
     pub fn note_lateness(&mut self, now: Duration, uptime: Duration) {
+        self.paths.advance(uptime);
         let oldest = self.latest_ticks.iter().find(|(time, _)| *time > self.feed.known().committed);
         if oldest.is_some_and(|(_, opened)| uptime >= *opened + LATE + pace::leeway(self.workers)) {
             self.late_at = Some(now);
@@ -167,19 +167,9 @@ impl Run {
         let from = up.from.0;
         self.children.hear(now, up);
         self.tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
-        let mut open = self.feed.ticks.iter().map(|tick| tick.open.time).zip(&self.opened_at);
-        if let Some((time, opened)) = open.find(|(time, _)| Some(*time) == self.tally.voted)
-            && !self.paths.contains_key(&time)
-        {
-            let mut path = self.tally.vote.path.clone();
-            path.shorten_to(now - *opened);
-            path.extend_to(now - *opened, Wait::link(Some(from), self.own_node()));
-            self.paths.insert(time, path);
+        if let Some(time) = self.tally.voted {
+            self.paths.voted(time, &self.tally.vote.path, from);
         }
-    }
-
-    fn own_node(&self) -> Option<u32> {
-        self.topology().node_at(&self.topology().coordinator).map(|node| node.0)
     }
 
     pub fn take_broadcasts(&mut self, from: NodeId, first: u64, broadcasts: Vec<Bytes>) {
@@ -254,12 +244,7 @@ impl Run {
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
         let checkpoints = ledger.checkpoints;
         let Vote { cost, last_reopened, .. } = self.tally.vote;
-        let mut path = self.paths.remove(&time).unwrap_or_default();
-        self.paths.retain(|voted, _| *voted > time);
-        path.extend_to(
-            now - opened[opened.len() - 1],
-            Wait { cause: Cause::Commit, node: self.own_node(), peer: None },
-        );
+        let path = self.paths.committed(time);
         self.feed.commit = Some(Commit {
             time,
             since,
@@ -368,6 +353,7 @@ impl Run {
         let open = Open { time, previous, broadcasts: std::mem::take(&mut self.broadcasts) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
         self.latest_ticks.push_back((open.time, uptime));
+        self.paths.open(open.time);
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });
         self.opened_at.push_back(now);
         self.pace.opened(now);
