@@ -204,11 +204,14 @@ impl Coordinator {
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
         let is_wanted = members != topology.members || self.ledger.keeps_erased();
-        let is_filled = || placement::filled_and_filling(topology).0 > 0;
+        let is_filled = || placement::can_switch(topology) || placement::handovers(topology).filled > 0;
+        // While the catalog keeps changing, a node that waits to join has to plan it again and again.
+        let is_preparing =
+            self.roster.present(now).any(|it| !self.is_prepared(it) && !self.has_left(topology, &it.member));
         let objection = self.objection_to_plans(now);
         self.calm.count(
             now,
-            is_wanted || topology.shards_moving() > 0,
+            is_wanted || is_preparing || topology.shards_moving() > 0,
             objection.is_some() && (is_wanted || is_filled()),
         );
         let is_planned = !failed && !self.is_repair(now, topology, &members);
