@@ -184,6 +184,8 @@ impl World {
     }
 
     fn restart(&mut self) {
+        // A crash deletes nothing, where dropping the store would delete a needless segment that is still open.
+        self.store.0.tail.lock().iter().for_each(|segment| segment.file.set_discarded(false));
         self.store = Store::open(self.directory.path()).unwrap();
         self.end_generation();
         self.enter();
