@@ -88,9 +88,9 @@ def test_a_snapshot_that_was_begun_in_one_generation_is_finished_in_the_next(sta
         wait_ready_after(cluster[0], generation)
     time.sleep(2)
     # The first node has the first shard, so it would begin no other before that.
-    drafts = sorted(cluster[0].dir.glob("tables/*.partial"))
+    # Ticks that it fetches for a repair have drafts too, but those end, and no snapshot's can.
+    eventually(lambda: list(cluster[0].dir.glob("tables/*.partial")) == [draft], what="the first draft alone")
     stuck.unlink()
-    assert drafts == [draft]
     cluster.wait_settled()
     assert cluster[3].sql("SELECT count(*) FROM notes") == [(4 * LOT_ROWS,)]
 
