@@ -32,7 +32,8 @@ impl Machine {
         overrun.saturating_sub(self.waited_for_cores.saturating_sub(before))
     }
 
-    /// The shares of this process's cores that others have lately taken, and that nobody has used.
+    /// The shares of this process's cores that others have lately taken, and that nobody has used. The second is 0 only where
+    /// they can't be measured.
     pub fn taken_and_idle_percent(&self) -> (u32, u32) {
         let ends = self.readings.front().zip(self.readings.back());
         ends.map_or((0, 0), |((_, first), (_, last))| last.taken_and_idle_percent_since(first))
@@ -94,7 +95,7 @@ impl Cores {
         let since = |part: fn(&Self) -> u64| part(self).saturating_sub(part(before));
         let (all, idle) = (since(|it| it.all), since(|it| it.idle));
         let percent = |ticks: u64| (100 * ticks / all.max(1)) as u32;
-        (percent(all.saturating_sub(idle + since(|it| it.own))), percent(idle))
+        (percent(all.saturating_sub(idle + since(|it| it.own))), percent(idle).max((all > 0).into()))
     }
 }
 
@@ -112,5 +113,7 @@ mod tests {
                           intr 1 2 3 4 5 6 7 8 9";
         let cores = Cores { own: 30, ..Cores::parse("1-2,3", statistics) };
         assert_eq!(cores.taken_and_idle_percent_since(&Cores::default()), (30, 60));
+        let [full, unknown] = [100, 0].map(|all| Cores { all, idle: 0, own: all });
+        assert_eq!([full, unknown].map(|it| it.taken_and_idle_percent_since(&Cores::default())), [(0, 1), (0, 0)]);
     }
 }

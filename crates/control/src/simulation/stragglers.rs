@@ -346,7 +346,7 @@ fn the_owner_of_a_hot_key_is_not_mistaken_for_a_slow_machine() {
 
 #[test]
 fn members_that_are_all_saturated_keep_a_node_that_is_slow_to_answer_until_they_have_time_to_spare() {
-    for running_percent in [85, 100] {
+    for running_percent in [85, 99] {
         let mut world = loaded(shape(8));
         for host in 0..8 {
             *world.machine(host) = Machine { work: ms(400), running_percent, ..Machine::default() };

@@ -72,7 +72,8 @@ pub(super) fn symptoms(node: &Measurements, median: &Measurements) -> impl Itera
 /// Whether a member's own work leaves it less time than a delay may cost for ever. Round trips then don't set the pace, and
 /// may only be the queues of an overload, which one machine fewer would make worse.
 fn has_no_time_to_wait(member: &Measurements) -> bool {
-    member.cores_idle_percent.saturating_add(member.cores_taken_percent) < 100 / Delay::LEAK
+    let is_measured = member.cores_idle_percent > 0;
+    is_measured && member.cores_idle_percent.saturating_add(member.cores_taken_percent) < 100 / Delay::LEAK
 }
 
 /// The time that a node has cost the ticks by its `slowness`, and the others have not.
@@ -141,6 +142,12 @@ pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<S
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn members_whose_cores_are_not_measured_are_not_taken_for_saturated() {
+        let idle = |cores_idle_percent| Measurements { cores_idle_percent, ..Measurements::default() };
+        assert_eq!([0, 1, 20].map(|percent| has_no_time_to_wait(&idle(percent))), [false, true, false]);
+    }
 
     #[test]
     fn a_node_that_is_busier_than_the_rest_is_not_taken_for_distant() {
