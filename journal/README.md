@@ -526,6 +526,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
 - [A saved view compared a stored type's text](bugs/bug-new-a-saved-view-compared-a-stored-types-text.md)
 - [A sink was told to subscribe again](bugs/bug-new-a-sink-was-told-to-subscribe-again.md)
+- [A snapshot that was finished late was taken for the heir's own](bugs/bug-new-a-late-snapshot-was-taken-for-the-heirs-own.md)
 - [A source's fingerprint was short](bugs/bug-new-a-sources-fingerprint-was-short.md)
 - [A source's `money` was text](bugs/bug-new-a-sources-money-was-text.md)
 - [A summer's date fell in the bucket before](bugs/bug-new-a-summer-date-fell-in-the-bucket-before.md)
@@ -545,6 +546,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Guesses at a password were not slowed](bugs/bug-new-guesses-at-a-password-were-not-slowed.md)
 - [Kubernetes removed the next pod before the last one's copies were whole](bugs/bug-new-kubernetes-removed-pods-before-copies-were-whole.md)
 - [`round` did not round nanoseconds](bugs/bug-new-round-did-not-round-nanoseconds.md)
+- [Saturated members shed a node for its round trip](bugs/bug-new-saturated-members-shed-a-node-for-its-round-trip.md)
 - [SCRAM ignored a request to act as another user](bugs/bug-new-scram-ignored-a-request-to-act-as-another.md)
 - [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
@@ -1069,6 +1071,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The simulation's last read can meet an eviction](bugs/bug-new-the-simulations-last-read-can-meet-an-eviction.md)
 - [The store's model failed once in a hundred runs](bugs/bug-new-the-stores-model-failed-once-in-a-hundred-runs.md)
 - [The tables did not name their cluster](bugs/bug-new-the-tables-did-not-name-their-cluster.md)
+- [The waits left out the coordinator's pauses](bugs/bug-new-the-waits-left-out-the-coordinators-pauses.md)
 - [Thousands were loaded as fractions](bugs/bug-new-thousands-were-loaded-as-fractions.md)
 - [Three kinds of Python's values were changed on the way](bugs/bug-new-three-python-values-were-changed-on-the-way.md)
 - [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
