@@ -526,6 +526,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A reader's materialized view had no barrier if someone else had planned it](bugs/bug-new-a-restored-view-had-no-barrier.md)
 - [A replaced view gave a time of a standstill](bugs/bug-new-a-replaced-view-gave-a-time-of-a-standstill.md)
 - [A restore left a producer to skip batches](bugs/bug-new-a-restore-left-a-producer-to-skip-batches.md)
+- [A rollback's room left out its scratch files](bugs/bug-new-a-rollbacks-room-left-out-its-scratch-files.md)
 - [A saved view compared a stored type's text](bugs/bug-new-a-saved-view-compared-a-stored-types-text.md)
 - [A sink was told to subscribe again](bugs/bug-new-a-sink-was-told-to-subscribe-again.md)
 - [A snapshot that was finished late was taken for the heir's own](bugs/bug-new-a-late-snapshot-was-taken-for-the-heirs-own.md)
