@@ -41,7 +41,12 @@ async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Di
                 seen.send_modify(|seen| {
                     seen.broadcasts.extend((!broadcasts.is_empty()).then_some((open.time, broadcasts)))
                 });
-                control.vote(current.as_ref().unwrap().generation, open.time, Vote::default());
+                let topology = current.as_ref().unwrap();
+                let next_owners = topology.shards.iter().filter_map(|shard| shard.next_owner());
+                let mut vote = Vote::default();
+                vote.checkpoint.loaded_shards =
+                    next_owners.filter(|owner| topology.member(owner.node).address == me).count() as u32;
+                control.vote(topology.generation, open.time, vote);
             }
             Directive::Commit(commit) => seen.send_modify(|seen| seen.committed = commit.time),
             Directive::Revise(_) | Directive::Excluded { .. } => {}
