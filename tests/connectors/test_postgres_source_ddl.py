@@ -351,7 +351,7 @@ def test_the_last_releases_copy_of_the_sinks_table_goes_unless_it_is_used(start_
     with tarfile.open(ROOT / "tests/samples/postgres-source.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     deltrie("restore", tmp_path / "backup", "--at", source.node.address).check_returncode()
-    source.node.sql(f"CREATE VIEW mine AS SELECT * FROM shop.{'deltrie_sinks' if is_used else 't'}")
+    source.node.sql(f"CREATE VIEW mine AS SELECT count(*) FROM shop.{'deltrie_sinks' if is_used else 't'}")
     source.node.sql(f"ALTER SOURCE shop SET (connection = '{upstream.url}')")
     source.node.sql("ALTER SOURCE shop RELOAD")
     source.check_equal()
