@@ -48,6 +48,8 @@ def test_a_constraint_must_say_that_it_is_not_enforced(db, constraint):
 def test_a_session_may_accept_them_all(db, statement):
     assert_refused(db, statement)
     db.execute(f"BEGIN; SET LOCAL unenforced_constraints = accept; {statement}; COMMIT")
+    # A temporary table outlasts its session for up to a second, in which the next test would meet it.
+    db.execute("DROP TABLE IF EXISTS u")
 
 
 def test_flight_sql_refuses_them_too(cluster):
