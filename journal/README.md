@@ -285,6 +285,7 @@ latter, so some that are named here are not in the history.
 - [877](877-how-should-a-new-owner-get-its-shards.md) How should a new owner get its shards?
 - [890](890-how-does-a-tick-say-what-it-waited-for.md) How does a tick say what it waited for?
 - [930](930-what-does-doing-no-harm-gain.md) What does doing no harm gain?
+- [931](931-what-became-of-the-bad-day.md) What became of the bad day?
 - [935](935-do-steadier-generations-keep-the-promises.md) Do steadier generations keep the promises?
 
 ## Bugs
