@@ -3,7 +3,8 @@
 import contextlib
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -144,10 +145,20 @@ def test_a_snapshot_that_is_old_once_it_is_copied_does_not_end_the_wait(source):
         reloading = pool.submit(node.sql, "ALTER SOURCE shop RELOAD")
         while not (copying := writer.execute(copiers).fetchone()):
             assert not reloading.done()
-        os.kill(copying[0], signal.SIGSTOP)
-        try:
+
+        def write():
             writer.execute("INSERT INTO marks (note) SELECT 'backlog' FROM generate_series(1, 300000)")
             writer.execute("UPDATE t SET arrived = true")
+
+        os.kill(copying[0], signal.SIGSTOP)
+        try:
+            writing = pool.submit(write)
+            # The backend may have been stopped with a lock of PostgreSQL's own, for which the writer then waits.
+            while wait([writing], timeout=10).not_done:
+                os.kill(copying[0], signal.SIGCONT)
+                time.sleep(0.001)
+                os.kill(copying[0], signal.SIGSTOP)
+            writing.result()
         finally:
             os.kill(copying[0], signal.SIGCONT)
         while not reloading.done():
