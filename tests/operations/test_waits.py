@@ -61,7 +61,8 @@ def test_a_node_that_stands_still_is_named_and_not_its_links(start_cluster):
     _, victim, witness = start(start_cluster)
     with pausing(victim):
         waits = waits_of_writes(witness, writes=40)
-    assert most_awaited(waits) == ("core", victim.address)
+    # The machine's real disk may stall meanwhile, and is then rightly named too.
+    assert most_awaited(wait for wait in waits if wait[0] != "disk") == ("core", victim.address)
 
 
 @in_namespace
@@ -70,7 +71,8 @@ def test_a_distant_node_is_named_as_the_sender(start_cluster, request, tmp_path)
     cluster, victim, witness = start(start_cluster, network=network, flags=["--insecure"])
     with network.delayed(cluster.nodes.index(victim), 0.15):
         waits = waits_of_writes(witness)
-    assert most_awaited((cause, sender, None, ms) for cause, sender, _, ms in waits) == ("link", victim.address)
+    sent = [(cause, sender, None, ms) for cause, sender, _, ms in waits if cause != "disk"]
+    assert most_awaited(sent) == ("link", victim.address)
 
 
 def test_a_lost_node_shows_as_a_new_generation(start_cluster):
