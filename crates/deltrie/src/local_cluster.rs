@@ -3,7 +3,7 @@
 //! No node outlives its [`LocalCluster`]: dropping it kills them, and each exits by itself if this process is killed.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use gateway::Credentials;
 use node::{Init, InitStage};
+use tokio::net::TcpSocket;
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
@@ -227,11 +228,18 @@ pub fn ports_are_free(first: u16, nodes: usize) -> bool {
 fn check_ports(first: u16, count: usize) -> anyhow::Result<()> {
     for port in usize::from(first)..usize::from(first) + count {
         let port = u16::try_from(port).ok().context("the nodes' ports would pass 65535; choose a lower --port")?;
-        if let Err(error) = TcpListener::bind((Ipv4Addr::LOCALHOST, port)) {
+        if let Err(error) = probe(port) {
             bail!("cannot listen on port {port}: {error}. The nodes need {count} ports; choose others with --port");
         }
     }
     Ok(())
+}
+
+/// Fails if something listens on `port`. It binds without listening, so it stands in the way of no other probe, and of no node.
+fn probe(port: u16) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
 
 /// Looks below the range that the system hands to outgoing connections, from a place that differs between processes.
@@ -239,4 +247,21 @@ fn find_ports(count: usize) -> anyhow::Result<u16> {
     let starts = (0..200).map(|attempt| 10_000 + (std::process::id() as usize * 97 + attempt * 1_009) % 10_000);
     let mut starts = starts.map(|start| start as u16);
     starts.find(|&start| check_ports(start, count).is_ok()).with_context(|| format!("no {count} free ports in a row"))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_finds_a_listener_and_never_another_probe() {
+        let first = find_ports(PORTS_PER_NODE).unwrap();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert!((0..2_000).all(|_| ports_are_free(first, 1))));
+            }
+        });
+        let _listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, first + 3)).unwrap();
+        assert!(!ports_are_free(first, 1));
+    }
 }
