@@ -4,8 +4,11 @@
 
 **Cause:** A value is the text that it was given as. `=` refuses it, but keys, `GROUP BY`, `DISTINCT` and set operations go by the text.
 
-**Fix:** None yet. To refuse those too would end `SELECT DISTINCT *` and `UNION` of any source's table with such a column, where the upstream prints each value in one way and the answer is right. A type does not say where its value came from. The sound way is to parse these types, or to take only the spelling that PostgreSQL prints.
+**Fix:** A new query, view or primary key that would tell such values apart by their texts is refused, and says to cast to `text` (`sql/src/bind/spellings.rs`). The binder knows which columns come straight from a PostgreSQL source, which
+prints each value in one way, so `SELECT DISTINCT *` and `UNION` of those go on. That leaves out `numrange`, `cube`, `vector` and unknown types, whose equal values print differently.
 
-**Test:** `tests/known_bugs/test_spellings_of_stored_types.py`, which is expected to fail.
+We weighed parsing the types. There are 35, and a stored row in another spelling would then miss its retraction.
 
-**Cost:** Write each value in one way, or use `NUMERIC` and two columns of bounds.
+**Test:** `tests/queries/test_spellings_of_stored_types.py`
+
+**Cost:** A materialized view of a source's column is not known to be printed, so grouping that needs the cast. A table or view that was saved or dumped keeps going by the text, as its release's manual said.

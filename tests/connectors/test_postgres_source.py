@@ -99,6 +99,16 @@ def test_every_type_arrives_alike_in_the_snapshot_and_in_the_log(node, either):
     assert types == ["int8", "numeric(8,2)", "timestamptz", "jsonb", "numeric(6,2)"]
 
 
+def test_stored_types_that_the_upstream_has_printed_are_keys_and_groups(node, either):
+    rows = "INSERT INTO t VALUES ('[1,2]', '9', '[1.0,2)'), ('[4,5)', '$9.00', '[1,2)')"
+    follow(node, either, f"CREATE TABLE t (id int4range PRIMARY KEY, fee money, span numrange); {rows}")
+    assert node.sql("SELECT fee, count(DISTINCT id) FROM shop.t GROUP BY fee") == [("$9.00", 2)]
+    assert node.sql("SELECT fee FROM shop.t UNION SELECT fee FROM shop.t UNION SELECT fee FROM shop.t") == [("$9.00",)]
+    for query in ["SELECT fee FROM shop.t UNION SELECT '9'", "SELECT DISTINCT span FROM shop.t"]:
+        with pytest.raises(psycopg.errors.UndefinedFunction):
+            node.sql(query)
+
+
 def test_keys_may_change_and_tables_may_lack_one(node, either):
     follow(
         node,

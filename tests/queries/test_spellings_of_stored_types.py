@@ -1,19 +1,59 @@
-"""Two spellings of one value of a type that is only stored are two keys and two groups."""
+"""Two spellings of one value of a type that is only stored are never taken for two keys or two groups."""
 
 import psycopg
 import pytest
-from harness.known import KnownIssue, certain_known_issue
+
+TWINS = [("MONEY", "('9'), ('$9.00')"), ("INT4RANGE", "('[1,2]'), ('[1,3)')"), ("MONEY[]", "('{9}'), ('{9.00}')")]
+BY_EQUALITY = [
+    "SELECT count(*) FROM t GROUP BY {v}",
+    "SELECT count(*) FROM t GROUP BY ROLLUP ({v})",
+    "SELECT DISTINCT {v} FROM t",
+    "SELECT DISTINCT ON ({v}) 1 AS one FROM t",
+    "SELECT {v} FROM t UNION SELECT {v} FROM t",
+    "SELECT {v} FROM t INTERSECT SELECT {v} FROM t",
+    "SELECT {v} FROM t EXCEPT ALL SELECT {v} FROM t",
+    "SELECT count(DISTINCT {v}) FROM t",
+    "SELECT count(DISTINCT ({v}, 1)) FROM t",
+    "SELECT count(*) OVER (PARTITION BY {v}) FROM t",
+    "SELECT DISTINCT * FROM (SELECT {v} FROM t UNION ALL SELECT {v} FROM t) AS twice",
+]
 
 
-@certain_known_issue
-@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
-@pytest.mark.parametrize(("stored", "values"), [("MONEY", "('9'), ('$9.00')"), ("INT4RANGE", "('[1,2]'), ('[1,3)')")])
-def test_two_spellings_of_a_value_are_one_or_are_refused(db, stored, values, key):
-    try:
-        db.execute(f"CREATE TABLE t (v {stored} {key}); INSERT INTO t VALUES {values}")
-        groups = db.execute("SELECT count(*) FROM t" + ("" if key else " GROUP BY v")).fetchall()
-    except (psycopg.errors.UndefinedFunction, psycopg.errors.UniqueViolation):
-        return
-    if groups == ([(2,)] if key else [(1,), (1,)]):
-        raise KnownIssue(groups)
-    assert groups == [(2,)]
+@pytest.mark.parametrize(("stored", "values"), TWINS)
+def test_a_stored_type_is_told_apart_only_as_text(db, stored, values):
+    db.execute(f"CREATE TABLE t (v {stored}); INSERT INTO t VALUES {values}")
+    for query in BY_EQUALITY:
+        for start in ["", "CREATE VIEW grouped AS ", "CREATE MATERIALIZED VIEW grouped AS "]:
+            with pytest.raises(psycopg.errors.UndefinedFunction, match="column::text"):
+                db.execute(start + query.format(v="v"))
+        db.execute(query.format(v="v::text"))
+    assert db.execute("SELECT count(*) FROM t GROUP BY v::text").fetchall() == [(1,), (1,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE u (v MONEY PRIMARY KEY)",
+        "CREATE TABLE u (n INT, v INT4RANGE, PRIMARY KEY (n, v))",
+        "ALTER TABLE bare ADD PRIMARY KEY (v)",
+        "ALTER TABLE keyed ALTER COLUMN v TYPE MONEY USING v::money",
+    ],
+)
+def test_a_primary_key_of_a_stored_type_is_refused(db, statement):
+    db.execute("CREATE TABLE bare (v MONEY); CREATE TABLE keyed (v TEXT PRIMARY KEY)")
+    db.execute("SET unenforced_constraints = refuse")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="Make the column TEXT"):
+        db.execute(statement)
+
+
+def test_what_a_dump_has_is_restored_and_can_be_altered(db):
+    db.execute("EDITION 2 CREATE TABLE t (v MONEY PRIMARY KEY)")
+    db.execute("EDITION 2 CREATE MATERIALIZED VIEW fees AS SELECT DISTINCT v FROM t")
+    db.execute("INSERT INTO t VALUES ('$9.00')")
+    db.execute("ALTER TABLE t ADD COLUMN n INT")
+    assert db.execute("SELECT * FROM fees").fetchall() == [("$9.00",)]
+
+
+def test_a_type_with_one_spelling_is_a_key(db):
+    db.execute("CREATE TABLE t (v LTREE PRIMARY KEY); INSERT INTO t VALUES ('a.b'), ('a.B')")
+    assert db.execute("SELECT count(DISTINCT v) FROM t").fetchall() == [(2,)]

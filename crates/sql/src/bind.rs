@@ -38,6 +38,7 @@ mod select;
 mod sequence;
 mod session_window;
 mod set_function;
+pub(crate) mod spellings;
 pub(crate) mod stored;
 mod subquery;
 mod table_function;
@@ -122,6 +123,7 @@ pub struct Binder<'a> {
     pub asked_for_zone: bool,
     /// Why the definition may be restored, but not made anew.
     pub objection: Option<Error>,
+    pub(crate) spellings: spellings::Spellings,
     /// Whether it binds a view only to learn what it makes of a source's texts that stand for stored types.
     is_trial: bool,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
@@ -173,6 +175,7 @@ impl<'a> Binder<'a> {
             zones: zoned::Zones::default(),
             asked_for_zone: false,
             objection: None,
+            spellings: spellings::Spellings::default(),
             is_trial: false,
             vectors: reference::Vectors::default(),
             computes_unbuilt_views: session.is_some(),

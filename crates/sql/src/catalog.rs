@@ -328,6 +328,7 @@ impl Catalog {
             .try_for_each(|after| after.check_room_for_labels(self))?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
         let created = altered.catalog.as_ref().zip(altered.created).and_then(|(after, id)| after.by_id(id));
+        created.iter().try_for_each(|table| self.check_key_is_enforced(statement, table))?;
         // A table that was saved with such an expression can still be altered.
         let had_one =
             |it: &Relation| it.is_table() && self.current(it.lineage).is_some_and(|old| old.objection.is_some());

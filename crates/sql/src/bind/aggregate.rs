@@ -87,6 +87,7 @@ impl Binder<'_> {
     fn spelled_out(&mut self, fields: Vec<Scalar>) -> Result<Scalar> {
         let mut parts = Vec::new();
         for field in fields {
+            self.check_equality(&field)?;
             let text = build::cast(build::equatable(self.decide(field, &SqlType::Text)?), &SqlType::Text);
             parts.extend([
                 self.call("octet_length", vec![text.clone()])?,
@@ -131,6 +132,9 @@ impl Binder<'_> {
             }
             args => arguments(args)?.into_iter().map(|arg| self.decided(arg)).collect::<Result<_>>()?,
         };
+        if distinct {
+            args.iter().try_for_each(|arg| self.check_equality(arg))?;
+        }
         let mut order = Vec::new();
         for (key, direction) in sort_keys(order_by)? {
             let key = self.decided(key).and_then(|key| self.with_order(key))?;

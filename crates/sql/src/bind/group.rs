@@ -35,6 +35,7 @@ impl Binder<'_> {
         let mut spellings = Vec::new();
         let mut bind_key = |key: &ast::Expr| {
             let bound = self.group_key(key, outputs)?.unmarked().clone();
+            self.check_equality(&bound)?;
             if self.scope().has_sets {
                 let output = self.output_named_by(key, outputs)?;
                 let spelled = spelling(output.map_or(Some(key), |output| written[output]));

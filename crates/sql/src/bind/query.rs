@@ -260,6 +260,10 @@ impl Binder<'_> {
             let both = self.unify(&op.to_string(), vec![first.clone(), second.clone()])?;
             (*first, *second) = (both[0].clone(), both[1].clone());
             let column = self.ids.column(name, first.data_type());
+            self.pass_spellings(&both, &column.scalar());
+            if op != ast::SetOperator::Union || !all {
+                self.check_equality(&column.scalar())?;
+            }
             columns.push(column);
         }
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();

@@ -138,6 +138,7 @@ impl Binder<'_> {
         clauses.order = self.order_by(order_by, &clauses.outputs)?;
         if let Some(ast::Distinct::On(keys)) = distinct {
             clauses.distinct_on = keys.iter().map(|key| self.sort_key(key, &clauses.outputs)).collect::<Result<_>>()?;
+            clauses.distinct_on.iter().try_for_each(|key| self.check_equality(key))?;
             clauses.check_distinct_on()?;
         }
         self.bind_named_windows()?;
@@ -333,6 +334,7 @@ impl Binder<'_> {
         let (available, mut keys) = (tree.columns(), Vec::<(Column, Scalar)>::new());
         for (name, output) in &mut clauses.outputs {
             let key = self.decide(output.clone(), &SqlType::Text)?;
+            self.check_equality(&key)?;
             let own = self.column_for(key.clone(), name, &available, &mut keys);
             if keys.iter().all(|(column, _)| *column != own) {
                 keys.push((own.clone(), key));

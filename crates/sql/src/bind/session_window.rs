@@ -35,6 +35,7 @@ impl Binder<'_> {
         let mut partition = Vec::new();
         for key in keys {
             let key = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.cell(key))?;
+            self.check_equality(&key)?;
             let key = build::sortable(self.decide(key, &SqlType::Text)?);
             partition.push(self.column_for(key, "key", &tree.columns(), &mut computed));
         }

@@ -72,6 +72,12 @@ impl Binder<'_> {
 
     /// The rows of `relation`. A statement sees a `TEXT` column that comes from a source as the stored type that it stands for.
     pub(super) fn relation_as_meant(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
+        let rows = self.relation_with_stand_ins(relation)?;
+        self.note_spellings(relation, &rows);
+        Ok(rows)
+    }
+
+    fn relation_with_stand_ins(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
         let mut bound = self.relation(relation)?;
         if !self.is_in_own_text() || self.session.is_none() && !self.is_trial {
             return Ok(bound);

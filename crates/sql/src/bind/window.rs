@@ -168,7 +168,10 @@ impl Binder<'_> {
             partition_by = base.partition_by;
             order_by.extend(base.order_by);
         }
-        let partition = partition_by.iter().map(|key| self.decided(key).map(build::sortable));
+        let partition = partition_by.iter().map(|key| {
+            let key = self.decided(key)?;
+            self.check_equality(&key).map(|()| build::sortable(key))
+        });
         let partition = partition.collect::<Result<_>>()?;
         let bind = |(key, direction)| {
             let key = self.decided(key).and_then(|key| self.with_order(key))?;

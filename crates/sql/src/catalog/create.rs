@@ -200,7 +200,7 @@ impl Catalog {
         let bound = binder.plan(&statement.query)?;
         let inherited = binder.named.iter().find_map(|id| self.by_id(*id)?.misreading.clone());
         view.misreading = binder.objection.as_ref().map(|refusal| misreading(view, refusal)).or(inherited.clone());
-        let own = binder.objection.take().or(inherited);
+        let own = binder.objection.take().or(inherited).or(binder.spellings.objection.take());
         let objection = |path| own.or_else(|| self.objection_to_text(view, path, &statement.query, &bound));
         view.objection = path.and_then(objection);
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };

@@ -3,10 +3,13 @@
 //! Drivers hide warnings. So a client gets one only by saying that it knows, and a statement that would need it enforced
 //! is refused. What is stored, restored or made by a source is taken as it is.
 
+use repr::SqlType;
+
 use super::check::Check;
 use super::salvage::lone_statement;
 use super::{Catalog, Constraint, ConstraintKind, Definition, Form, Reference, Relation, SearchPath, WrittenName};
 use crate::bind::Binder;
+use crate::bind::spellings::stored_with_spellings;
 use crate::budget::Planning;
 use crate::statement::{Action, Command};
 use crate::{Alter, Error, Result};
@@ -37,6 +40,26 @@ impl Catalog {
                  NOT ENFORCED after a table's constraint.",
             )),
         }
+    }
+
+    /// Fails if `statement` gives `table` a primary key that would take two spellings of one value for two keys.
+    pub(super) fn check_key_is_enforced(&self, statement: &Alter, table: &Relation) -> Result<()> {
+        let stored_keys = |table: &Relation| {
+            let primary = table.constraints().iter().filter(|it| it.kind == ConstraintKind::PrimaryKey);
+            let fields =
+                primary.flat_map(|key| &key.columns).filter_map(|name| table.schema.field_with_name(name).ok());
+            Vec::from_iter(fields.map(SqlType::of_field).filter(|own| stored_with_spellings(own).is_some()))
+        };
+        if statement.unenforced != Unenforced::Refuse || statement.is_restored {
+            return Ok(());
+        }
+        let before = self.current(table.lineage).map(|old| stored_keys(old)).unwrap_or_default();
+        stored_keys(table).into_iter().find(|own| !before.contains(own)).map_or(Ok(()), |own| {
+            Err(Error::unsupported(format!("a PRIMARY KEY of type {own}")).with_hint(
+                "That type is only stored, so two ways to write one value would be two keys. Make the column TEXT, or, if \
+                 each value is always written alike, SET unenforced_constraints = accept.",
+            ))
+        })
     }
 
     /// For an `ON CONFLICT` that names no key, and so means all of them.
