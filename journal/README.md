@@ -288,6 +288,11 @@ latter, so some that are named here are not in the history.
 - [931](931-what-became-of-the-bad-day.md) What became of the bad day?
 - [935](935-do-steadier-generations-keep-the-promises.md) Do steadier generations keep the promises?
 
+**The beat, and what an update costs**
+
+- [940](940-when-does-a-tick-open.md) When does a tick open, and what may a late node do?
+- [990](990-where-does-the-time-go-at-full-size.md) Where does the time go at full size?
+
 ## Bugs
 
 One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
