@@ -392,10 +392,12 @@ def test_a_transaction_never_goes_on_with_the_successor_of_a_table_that_it_has_u
     assert {case: state for case, state in outcomes.items() if state not in (b"40001", b"0A000")} == {}
 
 
-def test_a_repeated_read_never_sees_the_successor_of_a_view(db, other):
+def test_a_repeated_read_never_sees_the_successor_of_a_view(cluster, db, other):
     db.execute("CREATE VIEW v AS SELECT a FROM t")
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM v; CREATE TABLE scratch (a INTEGER)")
     other.execute("CREATE OR REPLACE VIEW v AS SELECT a + 1 AS a FROM t")
+    # Until its node has heard of that, the transaction rightly reads the view of its own time.
+    assert cluster[0].sql("SELECT * FROM v") == [(2,)]
     with pytest.raises(errors.SerializationFailure):
         db.execute("SELECT * FROM v")
 
