@@ -36,13 +36,11 @@ def test_a_cursor_with_hold_outlasts_a_commit_but_not_its_own_rollback(db):
     assert db.execute("FETCH ALL FROM kept").fetchall() == [(2,), (3,)]
 
 
-def test_a_recursion_over_the_catalog_is_whole_or_refused(db):
+def test_a_recursion_over_the_catalog_is_whole(db):
     counting = """WITH RECURSIVE up (n) AS (SELECT 0 FROM pg_database UNION ALL SELECT n + 1 FROM up WHERE n < %s)
                   SELECT max(n), count(*) FROM up WHERE n > 0"""
-    for last in (1, 3, 16):
+    for last in (1, 3, 16, 17, 1000):
         assert db.execute(counting, [last]).fetchall() == [(last, last)]
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="more than 16 steps"):
-        db.execute(counting, [17])
 
 
 def test_statements_that_end_in_a_refused_copy_over_http_have_no_effect(cluster, db):

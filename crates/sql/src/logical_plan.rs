@@ -1,6 +1,6 @@
 //! A query as relational algebra, which is what views and one-off queries have in common.
 //!
-//! Columns are known by id and never by position, and every operator but `Reduce`, `Union` and `Except` passes on the
+//! Columns are known by id and never by position, and every operator but `Reduce` and those with branches passes on the
 //! columns of its input. Nothing here removes an unused column: whoever runs a tree asks it only for those it needs.
 //! The two sides of a join have no column in common.
 
@@ -15,6 +15,7 @@ mod hoist;
 mod join_order;
 mod lineage;
 mod pushdown;
+mod recursion;
 mod unique;
 mod walk;
 mod weigh;
@@ -30,6 +31,7 @@ use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameU
 use repr::SqlType;
 
 pub use decorrelate::Dependent;
+pub use recursion::Recursion;
 pub use weigh::{Counts, Terms, Weight, add_up};
 
 use crate::Relation;
@@ -78,6 +80,12 @@ pub enum Tree {
         columns: Vec<Column>,
         branches: Vec<Branch>,
     },
+    /// The rows of the first branch, and then those that the second makes of each level's, until a level has none.
+    Recursive {
+        columns: Vec<Column>,
+        branches: Vec<Branch>,
+        recursion: Recursion,
+    },
     Top {
         input: Box<Tree>,
         top: Top,
@@ -96,6 +104,8 @@ pub enum Origin {
     Signed(Arc<Relation>),
     /// Each row at least once, even if its count is negative. So none cancels another.
     Unsigned(Arc<Relation>),
+    /// The last level of the enclosing [`Recursion`] that has this number.
+    Working(usize),
     /// What a table function gave.
     Foreign {
         name: String,

@@ -139,6 +139,7 @@ impl<'a> Maintainer<'a> {
                 let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
                 Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
             }
+            Tree::Recursive { .. } => Err(unmaintainable("WITH RECURSIVE")),
             Tree::Top { input, top } if top.drops_signs => {
                 let columns = &needed.iter().chain(&top.partition).cloned().collect::<Columns>() & &input.columns();
                 let rows = self.lower(input, &columns)?;

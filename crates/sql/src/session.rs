@@ -17,6 +17,7 @@ mod pick;
 mod placeholder;
 mod plain_insert;
 mod reach;
+mod recursion;
 mod removal;
 mod rules;
 mod self_sorting;

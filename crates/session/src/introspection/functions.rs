@@ -172,11 +172,7 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
 /// These are called only when the query runs, and only for the rows that reach them.
 fn with_effects() -> Vec<(String, SqlType, Fallible)> {
     let set_config: Fallible = Box::new(|context, arguments| context.settings.set_config(arguments).map(Some));
-    let fail_recursion: Fallible = Box::new(|_, _| Err(super::plan::deep_recursion()));
-    let mut functions = vec![
-        ("set_config".into(), SqlType::Text, set_config),
-        ("fail_recursion".into(), SqlType::Boolean, fail_recursion),
-    ];
+    let mut functions = vec![("set_config".into(), SqlType::Text, set_config)];
     for (name, signal) in SIGNALS {
         let send: Fallible =
             Box::new(move |context, arguments| Ok(context.signal(arguments, signal)?.map(|found| found.to_string())));

@@ -18,14 +18,10 @@ use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, S
 
 use super::{Context, DATABASE, SettingChange, function_name, functions, library, parts, system, tables};
 
-/// A recursion is first planned for one step, and then for each of these until that is enough.
-const FURTHER_RECURSION_STEPS: [usize; 4] = [2, 4, 8, 16];
-
 pub struct Plan {
     prepared: Prepared,
     context: Arc<Context>,
     query: ast::Query,
-    declared: Vec<Option<SqlType>>,
     /// For its copy of the catalog, which its rows keep too.
     memory: Arc<Kept>,
 }
@@ -33,18 +29,12 @@ pub struct Plan {
 impl Context {
     pub async fn plan(self, query: &ast::Query, declared: &[Option<SqlType>]) -> Result<Plan> {
         refuse_columns_of_rules(query)?;
-        Arc::new(self).plan_with_steps(query, declared, 1).await
+        Arc::new(self).prepare(query, declared).await
     }
 
-    async fn plan_with_steps(
-        self: Arc<Self>,
-        query: &ast::Query,
-        declared: &[Option<SqlType>],
-        recursion_steps: usize,
-    ) -> Result<Plan> {
+    async fn prepare(self: Arc<Self>, query: &ast::Query, declared: &[Option<SqlType>]) -> Result<Plan> {
         let context = self;
         let (environment, memory) = context.environment(query).await?;
-        let environment = Environment { recursion_steps, ..environment };
         let statement = sql::Statement::Query(sql::Query { query: Box::new(query.clone()), as_of: None });
         let prepared = context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared);
         let names_data = || {
@@ -55,13 +45,13 @@ impl Context {
             SqlState::UNDEFINED_TABLE if names_data() => error.with_hint("A query about the catalog can't read data."),
             _ => error,
         })?;
-        Ok(Plan { prepared, context, query: query.clone(), declared: declared.to_vec(), memory: Arc::new(memory) })
+        Ok(Plan { prepared, context, query: query.clone(), memory: Arc::new(memory) })
     }
 
     /// It is boxed because planning both calls it and is called by it.
     fn rows_of(self: Arc<Self>, view: Arc<ast::Query>) -> BoxFuture<'static, Result<(SchemaRef, Vec<RecordBatch>)>> {
         Box::pin(async move {
-            let plan = self.plan_with_steps(&view, &[], 0).await?;
+            let plan = self.prepare(&view, &[]).await?;
             Ok((plan.schema(), plan.prepared.query(None, &[]).await?.try_collect().await?))
         })
     }
@@ -84,7 +74,7 @@ impl Context {
                 _ => continue,
             };
             let table = match (schema, &system) {
-                // A recursion copies what it reads many times.
+                // A recursion reads it again at each level.
                 _ if is_recursive && let Some(view) = library::view(schema, name) => {
                     let (columns, batches) = self.clone().rows_of(view).await?;
                     own_bytes += batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>();
@@ -131,19 +121,12 @@ impl Plan {
         let time = tick.unwrap_or(Time(clock.as_millis() as u64));
         let moment = Arc::new(Moment { time, now: now.unwrap_or(time) });
         // Otherwise no row is sent before the query has ended.
-        if !is_recursive(&self.query) && !changes_settings(&self.query) {
+        if !changes_settings(&self.query) {
             let rows = self.prepared.query(Some(moment), parameters).await?;
             let memory = self.memory.clone();
             return Ok(rows.inspect(move |_| _ = &memory).boxed());
         }
-        let mut outcome = self.run_to_end(moment.clone(), parameters).await;
-        for steps in FURTHER_RECURSION_STEPS {
-            if outcome.as_ref().is_err_and(|error| error.message == deep_recursion().message) {
-                let deeper = self.context.clone().plan_with_steps(&self.query, &self.declared, steps).await?;
-                outcome = deeper.run_to_end(moment.clone(), parameters).await;
-            }
-        }
-        outcome
+        self.run_to_end(moment, parameters).await
     }
 
     async fn run_to_end(&self, moment: Arc<Moment>, parameters: &[ScalarValue]) -> Result<RowStream> {
@@ -163,11 +146,6 @@ impl Plan {
     pub fn changed_settings(&self) -> Vec<SettingChange> {
         std::mem::take(&mut self.context.settings.changes.lock())
     }
-}
-
-pub fn deep_recursion() -> Error {
-    let [.., most] = FURTHER_RECURSION_STEPS;
-    Error::unsupported(format!("WITH RECURSIVE of more than {most} steps"))
 }
 
 fn is_recursive(query: &ast::Query) -> bool {

@@ -25,9 +25,6 @@ pub struct Environment {
     /// For `regclass` and each other [`repr::Referent`], there must be `regclass_name` and `regclass_oid`, which take a name
     /// or a number, and `regclass_names` and `regclass_oids`, which take an array of those.
     pub functions: BTreeMap<String, (Arc<ScalarUDF>, SqlType)>,
-    /// For how many steps `WITH RECURSIVE` is written out. The volatile function `fail_recursion` is called if one
-    /// more step finds a row.
-    pub recursion_steps: usize,
 }
 
 impl Binder<'_> {

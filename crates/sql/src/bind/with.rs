@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
+use super::recursion::misplaced;
 use super::scope::name_all;
 use super::{Binder, Bound, last_name, refuse};
 use crate::scalar::Column;
@@ -11,7 +12,15 @@ use crate::{Error, Result, SqlState, ast};
 
 pub struct Named {
     pub name: String,
-    pub rows: Bound,
+    pub meaning: Meaning,
+}
+
+pub enum Meaning {
+    Rows(Bound),
+    /// Within a recursive query's step. They can be used once.
+    Working(Bound),
+    /// Anywhere else within that query.
+    Forbidden(Error),
 }
 
 impl Binder<'_> {
@@ -39,14 +48,25 @@ impl Binder<'_> {
                 return Err(Error::new(SqlState::new(b"42712"), message));
             }
         }
-        for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
-            let look_ahead = |used: &ast::ObjectName| {
-                if used.0.len() == 1 && undefined.contains(&last_name(used)) { Break(()) } else { Continue(()) }
+        let mut pending = Vec::from_iter(cte_tables);
+        while !pending.is_empty() {
+            let uses = |query: &ast::Query, is_sought: &dyn Fn(&String) -> bool| {
+                let stop = |used: &ast::ObjectName| {
+                    if used.0.len() == 1 && is_sought(&last_name(used)) { Break(()) } else { Continue(()) }
+                };
+                *recursive && crate::visit::visit_relations(query, stop).is_break()
             };
+            // With RECURSIVE, a query may use a later one.
+            let is_ready = |cte: &&ast::Cte| {
+                !uses(&cte.query, &|used| undefined.contains(used) && *used != identifier(&cte.alias.name))
+            };
+            let ready = pending.iter().position(is_ready);
+            let ready = ready.ok_or_else(|| Error::unsupported("mutual recursion between WITH queries"))?;
+            let ast::Cte { alias, query, from, materialized, closing_paren_token: _ } = pending.remove(ready);
             refuse(&[(from.is_some(), "FROM after a WITH query")])?;
-            let recurs = *recursive && crate::visit::visit_relations(query, look_ahead).is_break();
+            let name = identifier(&alias.name);
             let Bound { mut tree, outputs, order } =
-                if recurs { self.recursion(alias, query) } else { self.query(query) }?;
+                if uses(query, &|used| *used == name) { self.recursion(alias, query) } else { self.query(query) }?;
             // Once a draw is a column, each copy has one of its own.
             tree.draw_once(&mut self.ids);
             // All uses see the same rows anyway, so this is all that MATERIALIZED adds.
@@ -54,17 +74,25 @@ impl Binder<'_> {
                 tree = tree.fenced();
             }
             let outputs = name_all(None, Some(alias), outputs)?.into_iter().map(|name| (name.name, name.column));
-            let name = identifier(&alias.name);
             undefined.remove(&name);
             self.names.queries.insert(name.clone());
-            self.with.push(Named { name, rows: Bound { tree, outputs: outputs.collect(), order } });
+            self.with.push(Named { name, meaning: Meaning::Rows(Bound { tree, outputs: outputs.collect(), order }) });
         }
         Ok(())
     }
 
     /// The rows of the innermost `WITH` query called `name`, if there is one.
     pub(super) fn named_query(&mut self, name: &str) -> Result<Option<Bound>> {
-        let Some(Named { rows, .. }) = self.with.iter().rfind(|named| named.name == name) else { return Ok(None) };
+        let Some(named) = self.with.iter_mut().rfind(|named| named.name == name) else { return Ok(None) };
+        let rows = match &named.meaning {
+            Meaning::Rows(rows) => rows,
+            Meaning::Working(rows) => {
+                let rows = rows.clone();
+                named.meaning = Meaning::Forbidden(misplaced(name, "more than once"));
+                return Ok(Some(rows));
+            }
+            Meaning::Forbidden(error) => return Err(error.clone()),
+        };
         let (tree, renaming) = rows.tree.renamed(&mut self.ids);
         for (original, copy) in &renaming {
             if let Some(&extent) = self.extents.get(&original.id) {

@@ -40,6 +40,7 @@ impl Labels {
                     Origin::Relation(relation) => format!("rows {:?}", relation.qualified),
                     Origin::Signed(relation) => format!("signed {:?}", relation.qualified),
                     Origin::Unsigned(relation) => format!("unsigned {:?}", relation.qualified),
+                    Origin::Working(_) => "working".to_owned(),
                     Origin::Foreign { name, .. } => name.clone(),
                 };
                 (format!("{} {origin}", self.leaves), columns.iter().collect())
@@ -60,6 +61,10 @@ impl Labels {
             Tree::Union { columns, branches } | Tree::Except { columns, branches } => {
                 let branches = Vec::from_iter(branches.iter().map(|branch| self.of_columns(&branch.columns)));
                 (format!("{branches:?}"), columns.iter().collect())
+            }
+            Tree::Recursive { columns, branches, recursion } => {
+                let branches = Vec::from_iter(branches.iter().map(|branch| self.of_columns(&branch.columns)));
+                (format!("{branches:?} {:?}", recursion.identity), columns.iter().collect())
             }
             Tree::Top { top, .. } => {
                 let partition = BTreeSet::from_iter(self.of_columns(&top.partition));

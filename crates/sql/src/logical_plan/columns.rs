@@ -10,7 +10,8 @@ impl Tree {
             Self::Get { columns, .. }
             | Self::Rows { columns, .. }
             | Self::Union { columns, .. }
-            | Self::Except { columns, .. } => columns.iter().collect(),
+            | Self::Except { columns, .. }
+            | Self::Recursive { columns, .. } => columns.iter().collect(),
             Self::Map { computed, .. } => computed.iter().map(|(column, _)| column).collect(),
             Self::Unnest { lists, ordinal, .. } => lists.iter().map(|(column, _)| column).chain([ordinal]).collect(),
             Self::Reduce { keys, aggregates, .. } => {
@@ -25,7 +26,7 @@ impl Tree {
 
     pub fn columns(&self) -> Columns {
         let mut columns = match self {
-            Self::Reduce { .. } | Self::Union { .. } | Self::Except { .. } => Columns::new(),
+            Self::Reduce { .. } | Self::Union { .. } | Self::Except { .. } | Self::Recursive { .. } => Columns::new(),
             Self::Join(join) if !join.kind.keeps_right() => join.left.columns(),
             _ => self.inputs().into_iter().flat_map(Self::columns).collect(),
         };

@@ -67,7 +67,9 @@ impl Tree {
                 _ => Vec::new(),
             },
             Self::Reduce { input: _, keys, aggregates } => firsts(keys).chain(firsts(aggregates)).collect(),
-            Self::Union { columns, branches } | Self::Except { columns, branches } => {
+            Self::Union { columns, branches }
+            | Self::Except { columns, branches }
+            | Self::Recursive { columns, branches, recursion: _ } => {
                 columns.iter_mut().chain(branches.iter_mut().flat_map(|branch| &mut branch.columns)).collect()
             }
             Self::Top { input: _, top } => {
@@ -155,8 +157,10 @@ impl<'a> Copies<'a> {
     fn note_uses(&mut self, tree: &Tree, needed: &Columns) {
         let is_needed = |column: &Column| needed.contains(column);
         let below = match tree {
-            Tree::Union { columns, branches } | Tree::Except { columns, branches } => {
-                let is_read = |column: &Column| is_needed(column) || matches!(tree, Tree::Except { .. });
+            Tree::Union { columns, branches }
+            | Tree::Except { columns, branches }
+            | Tree::Recursive { columns, branches, .. } => {
+                let is_read = |column: &Column| is_needed(column) || !matches!(tree, Tree::Union { .. });
                 for branch in branches {
                     let read = columns.iter().zip(&branch.columns).filter(|(column, _)| is_read(column));
                     self.note_uses(&branch.tree, &read.map(|(_, own)| own.clone()).collect());

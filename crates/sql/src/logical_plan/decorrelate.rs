@@ -11,7 +11,7 @@ use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::domain::{Copies, Domain};
-use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Top, Tree, definitions};
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Recursion, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
 
@@ -119,7 +119,10 @@ impl Dependent<'_> {
         if columns.is_empty() {
             return None;
         }
-        let domain = Domain { columns, digested: Vec::new(), open: !inner.all_scalars().any(Scalar::can_fail) };
+        // A recursion might not end for another value.
+        let is_recursive = inner.operators().iter().any(|operator| matches!(operator, Tree::Recursive { .. }));
+        let open = !is_recursive && !inner.all_scalars().any(Scalar::can_fail);
+        let domain = Domain { columns, digested: Vec::new(), open, recursions: Vec::new() };
         Some(if self.is_of_view { Domain { digested: domain.worth_digesting(inner), ..domain } } else { domain })
     }
 
@@ -188,6 +191,11 @@ impl Dependent<'_> {
             }
             Tree::Join(join) => self.over_join(*join, domain),
             Tree::Union { .. } | Tree::Except { .. } => self.over_branches(tree, domain),
+            Tree::Recursive { columns, branches, recursion } => self.over_levels(columns, branches, recursion, domain),
+            Tree::Get { origin, columns } => {
+                let copies = self.copies(domain);
+                (Tree::Get { origin, columns: [&copies.keys[..], &columns].concat() }, copies)
+            }
             _ => self.over_input(tree, domain),
         }
     }
@@ -220,6 +228,26 @@ impl Dependent<'_> {
             }
         }
         (tree, copies)
+    }
+
+    /// Each row carries the domain's keys from level to level, in front of its own columns.
+    fn over_levels(
+        &mut self,
+        columns: Vec<Column>,
+        mut branches: Vec<Branch>,
+        mut recursion: Recursion,
+        domain: &Domain,
+    ) -> (Tree, Copies) {
+        let copies = self.copies(domain);
+        let mut domain = domain.clone();
+        domain.recursions.push(recursion.number);
+        for branch in &mut branches {
+            let own;
+            (branch.tree, own) = self.over(std::mem::replace(&mut branch.tree, Tree::unit()), &domain);
+            branch.columns.splice(..0, own.keys);
+        }
+        recursion.identity = recursion.identity.map(|identity| identity + copies.keys.len());
+        (Tree::Recursive { columns: [&copies.keys[..], &columns].concat(), branches, recursion }, copies)
     }
 
     fn over_join(&mut self, Join { kind, left, right, on }: Join, domain: &Domain) -> (Tree, Copies) {
@@ -309,7 +337,9 @@ impl Tree {
                 join.right.drop_signs();
             }
             // The signs below these decide which rows they give, so they are dropped above.
-            Self::Join(_) | Self::Window { .. } => {
+            Self::Recursive { recursion: Recursion { identity: None, .. }, .. }
+            | Self::Join(_)
+            | Self::Window { .. } => {
                 *self = std::mem::replace(self, Self::unit()).fenced();
                 if let Self::Top { top, .. } = self {
                     top.drops_signs = true;

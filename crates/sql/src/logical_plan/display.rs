@@ -22,6 +22,7 @@ impl Tree {
             Self::Get { origin: Origin::Signed(relation), .. } => format!("Get {} with counts", relation.name),
             Self::Get { origin: Origin::Unsigned(relation), .. } => format!("Get {} without signs", relation.name),
             Self::Get { origin: Origin::Foreign { name, .. }, .. } => format!("Get {name}"),
+            Self::Get { origin: Origin::Working(_), .. } => "Get the last level".to_owned(),
             Self::Rows { rows, .. } => format!("Rows: {}", rows.len()),
             Self::Map { computed, .. } => format!("Map {}", listed(computed.iter().map(defined), ", ")),
             Self::Unnest { lists, .. } => format!("Unnest {}", listed(lists.iter().map(defined), ", ")),
@@ -34,6 +35,9 @@ impl Tree {
             }
             Self::Union { .. } => "Union all".to_owned(),
             Self::Except { .. } => "Except all".to_owned(),
+            Self::Recursive { recursion, .. } => {
+                format!("Recursive union{} {}", if recursion.identity.is_some() { "" } else { " all" }, recursion.name)
+            }
             Self::Top { top, .. } if top.drops_signs => "Drop signs".to_owned(),
             Self::Top { top, .. } => {
                 let limit = top.limit.map_or_else(|| "all".to_owned(), |limit| limit.to_string());

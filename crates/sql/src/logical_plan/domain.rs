@@ -12,12 +12,15 @@ use super::hoist::is_document;
 use super::{Tree, definitions, with_used};
 use crate::scalar::{Column, Columns, Scalar, build};
 
+#[derive(Clone)]
 pub(super) struct Domain {
     pub columns: Vec<Column>,
     /// The columns that are known by their digests.
     pub digested: Vec<Column>,
     /// Whether the subquery may be evaluated for values that no outer row has. Not if that could fail.
     pub open: bool,
+    /// The numbers of the enclosing recursions whose rows carry its keys.
+    pub recursions: Vec<usize>,
 }
 
 /// Where the rows of a subquery have the value of the domain that they are for.
@@ -31,6 +34,7 @@ impl Domain {
     pub fn is_used_by(&self, tree: &Tree) -> bool {
         let free = tree.free_columns();
         self.columns.iter().any(|column| free.contains(column))
+            || self.recursions.iter().any(|&number| tree.reads_working_rows(number))
     }
 
     pub fn renaming(&self, copies: &Copies) -> BTreeMap<Column, Scalar> {

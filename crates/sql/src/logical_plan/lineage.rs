@@ -59,6 +59,7 @@ impl Tree {
                     let pairs = branches.iter().flat_map(|branch| columns.iter().zip(&branch.columns));
                     pairs.filter(|(column, _)| found.contains(column)).map(|(_, own)| own.clone()).collect()
                 }
+                Self::Recursive { branches, .. } => branches.iter().flat_map(|it| it.columns.clone()).collect(),
                 Self::Window { column, window, .. } if found.contains(column) => {
                     let keys = window.partition.iter().chain(window.order.iter().map(|(key, _)| key));
                     with_used(&keys.cloned().collect(), &window.args)

@@ -70,6 +70,9 @@ impl Keys<'_> {
                 self.of(input)?.into_iter().chain(partition).collect()
             }
             Tree::Join(join) => self.of_join(join)?,
+            Tree::Recursive { columns, recursion, .. } => {
+                Vec::from_iter(recursion.identity.map(|identity| columns[..identity].iter().cloned().collect()))
+            }
             Tree::Get { .. } | Tree::Rows { .. } | Tree::Unnest { .. } | Tree::Union { .. } | Tree::Except { .. } => {
                 Vec::new()
             }

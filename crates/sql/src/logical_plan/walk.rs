@@ -20,7 +20,7 @@ macro_rules! parts {
                     let Join { left, right, .. } = &$($mutable)? **join;
                     vec![left, right]
                 }
-                Self::Union { branches, .. } | Self::Except { branches, .. } => {
+                Self::Union { branches, .. } | Self::Except { branches, .. } | Self::Recursive { branches, .. } => {
                     branches.$iter().map(|branch| &$($mutable)? branch.tree).collect()
                 }
             }

@@ -20,6 +20,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as Window
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
 use repr::SqlType;
 
+use super::recursion::Levels;
 use super::source::{Negative, Scanned};
 use super::stage::{Delivery, Stage};
 use super::summarize::{Grouping, Selection};
@@ -31,7 +32,7 @@ use crate::kernel::{Arithmetic, Function, Kernel, Room};
 use crate::logical_plan::{
     self, Aggregate, Aggregator, Branch, Direction, Join, JoinKey, JoinKind, Order, Origin, Top, Tree,
 };
-use crate::logical_plan::{Counts, Ids, Window, WindowFunction, with_used};
+use crate::logical_plan::{Counts, Ids, Recursion, Window, WindowFunction, with_used};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build, schema_of};
 use crate::{Catalog, Error, Relation, Result, Scan, Source, SqlState, budget};
 
@@ -41,7 +42,7 @@ const STAGE_OPERATORS: usize = 24;
 const STAGE_COLUMNS: usize = 128;
 
 pub struct Executor<'a> {
-    catalog: &'a Catalog,
+    catalog: &'a Arc<Catalog>,
     state: &'a Arc<SessionState>,
     source: Option<Arc<dyn Source>>,
     ids: Ids,
@@ -54,7 +55,7 @@ pub struct Executor<'a> {
 
 impl<'a> Executor<'a> {
     pub fn new(
-        catalog: &'a Catalog,
+        catalog: &'a Arc<Catalog>,
         state: &'a Arc<SessionState>,
         source: Option<Arc<dyn Source>>,
         counts: Counts,
@@ -71,6 +72,13 @@ impl<'a> Executor<'a> {
         let rows = self.sort(rows, &bound.order, None)?;
         let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
         self.project(rows, outputs)
+    }
+
+    /// One level of a `recursion`. Under `UNION ALL` a view carries negative counts from level to level.
+    pub fn level(mut self, branch: Branch, recursion: &Recursion) -> Result<LogicalPlan> {
+        self.wants_signs = recursion.identity.is_none();
+        let outputs = branch.columns.into_iter().map(|column| (String::new(), column)).collect();
+        self.plan(Bound { tree: branch.tree, outputs, order: Order::new() })
     }
 
     fn scratch(&mut self, data_type: &SqlType) -> Column {
@@ -184,6 +192,14 @@ impl<'a> Executor<'a> {
                 let outputs =
                     columns.iter().cloned().zip(rows.schema().columns().into_iter().map(Expr::Column)).collect();
                 self.project(rows, outputs)?
+            }
+            Tree::Get { origin: Origin::Working(_), .. } => return Err(Error::internal("a step has no working rows")),
+            Tree::Recursive { columns, branches, recursion } => {
+                let (catalog, state, source) = (self.catalog.clone(), self.state.clone(), self.source.clone());
+                let (anchor, step, recursion) = (branches[0].clone(), branches[1].clone(), recursion.clone());
+                let schema = schema_of(columns);
+                let levels = Levels { catalog, state, source, counts: self.counts, schema, anchor, step, recursion };
+                table(Arc::new(StreamingTable::try_new(levels.schema.clone(), vec![Arc::new(levels)])?))?
             }
             Tree::Rows { columns, rows } => {
                 table(Arc::new(MemTable::try_new(schema_of(columns), vec![vec![batch_of(columns, rows)?]])?))?

@@ -7,12 +7,13 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use repr::SqlType;
 
 use crate::budget::Planning;
-use crate::logical_plan::{JoinKey, JoinKind, Tree};
+use crate::logical_plan::{JoinKey, JoinKind, Origin, Tree};
 use crate::scalar::{Column, Op, Scalar, build};
 use crate::{Catalog, Result, Scan, Source};
 
@@ -33,15 +34,22 @@ struct Link {
     is_from_smaller: bool,
 }
 
-/// A column of a relation, and the way to that relation and its filter.
+/// A column of a relation or of a recursion's working rows, and the way to those or to the relation's filter.
 #[derive(Clone)]
 struct End {
     path: Vec<usize>,
     column: Column,
 }
 
+impl End {
+    fn is_scan(&self, root: &Tree) -> bool {
+        root.at(&self.path).filtered_scan().is_some()
+    }
+}
+
 pub async fn joins(catalog: &Catalog, source: &dyn Source, tree: &mut Tree) -> Result<()> {
     let mut links = Planning::Statement.run(|| Ok(links(tree)))?;
+    links.retain(|link| link.from.is_scan(tree) && link.to.is_scan(tree));
     for _ in 0..MAX_READS.min(links.len()) {
         let Some((link, scan)) = Planning::Statement.run(|| take_next(catalog, tree, &mut links))? else { break };
         let Some(values) = few_values(source, scan).await? else { continue };
@@ -52,6 +60,36 @@ pub async fn joins(catalog: &Catalog, source: &dyn Source, tree: &mut Tree) -> R
         })?;
     }
     Ok(())
+}
+
+/// Narrows what the `step` of a recursion joins to its `working` rows, if those are few. Says whether it did.
+pub fn by_working_rows(step: &mut Tree, number: usize, working: &[RecordBatch]) -> Result<bool> {
+    if working.iter().map(RecordBatch::num_rows).sum::<usize>() > MAX_ROWS {
+        return Ok(false);
+    }
+    let mut is_narrowed = false;
+    let mut links = links(step);
+    links.retain(|link| step.at(&link.from.path).is_working_rows(number) && link.to.is_scan(step));
+    for Link { from, to, .. } in links {
+        let Tree::Get { columns, .. } = step.at(&from.path) else { continue };
+        let Some(position) = columns.iter().position(|column| *column == from.column) else { continue };
+        let arrays = Vec::from_iter(working.iter().map(|batch| batch.column(position).clone()));
+        if !crate::Lookup::is_short(&arrays) {
+            continue;
+        }
+        let mut values = Vec::new();
+        for array in arrays {
+            let array = arrow::compute::cast(&array, &to.column.data_type.arrow())?;
+            for row in 0..array.len() {
+                values.push(ScalarValue::try_from_array(&array, row)?);
+            }
+        }
+        if values.iter().map(ScalarValue::size).sum::<usize>() <= crate::Lookup::MAX_BYTES {
+            narrow(step, &to, distinct(values));
+            is_narrowed = true;
+        }
+    }
+    Ok(is_narrowed)
 }
 
 fn links(root: &Tree) -> Vec<Link> {
@@ -101,6 +139,9 @@ fn find(root: &Tree, mut path: Vec<usize>, column: Column) -> Option<End> {
             return columns.contains(&column).then_some(End { path, column });
         }
         path.push(match tree {
+            Tree::Get { origin: Origin::Working(_), columns } if columns.contains(&column) => {
+                return Some(End { path, column });
+            }
             Tree::Map { .. } | Tree::Filter { .. } => 0,
             Tree::Join(join) if join.kind != JoinKind::Full && join.left.columns().contains(&column) => 0,
             Tree::Join(join) if join.kind == JoinKind::Inner => 1,
@@ -147,9 +188,13 @@ async fn few_values(source: &dyn Source, scan: Scan) -> Result<Option<Vec<Scalar
             return Ok(None);
         }
     }
+    Ok(Some(distinct(values)))
+}
+
+fn distinct(mut values: Vec<ScalarValue>) -> Vec<ScalarValue> {
     let mut seen = HashSet::new();
     values.retain(|value| !value.is_null() && seen.insert(value.clone()));
-    Ok(Some(values))
+    values
 }
 
 fn narrow(tree: &mut Tree, End { path, column }: &End, mut values: Vec<ScalarValue>) {

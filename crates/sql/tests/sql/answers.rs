@@ -245,6 +245,11 @@ fn joins_of_every_kind_equal_postgresql_through_changes() {
 }
 
 #[test]
+fn recursions_equal_postgresql_through_changes() {
+    check("recursion", &Vec::from_iter(include_str!("answers/recursion.sql").split("\n\n").map(str::to_owned)));
+}
+
+#[test]
 fn subqueries_keep_their_null_rules_through_changes() {
     check_small("subqueries");
 }

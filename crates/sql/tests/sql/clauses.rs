@@ -26,7 +26,7 @@ fn a_write_inside_with_is_refused_even_if_nothing_reads_it() {
         ("WITH changed AS (UPDATE orders SET n = 5 RETURNING n) SELECT 1", "0A000"),
         ("SELECT (WITH cleared AS (DELETE FROM orders) SELECT 1)", "0A000"),
         ("CREATE VIEW v AS WITH cleared AS (DELETE FROM orders) SELECT 1", "0A000"),
-        ("WITH RECURSIVE a AS (SELECT * FROM orders), orders AS (SELECT 1) SELECT * FROM a", "0A000"),
+        ("WITH RECURSIVE a AS (SELECT * FROM b), b AS (DELETE FROM orders) SELECT * FROM a", "0A000"),
     ]);
 }
 

@@ -9,6 +9,7 @@ mod frozen_plans;
 mod limits;
 mod negative;
 mod reads;
+mod recursion;
 mod sharing;
 mod time;
 mod tpch;
