@@ -209,8 +209,16 @@ struct Watched {
 }
 
 impl Exchange for Watched {
-    fn hops(&self) -> u8 {
-        self.inner.hops()
+    fn hops_between_nodes(&self) -> u8 {
+        self.inner.hops_between_nodes()
+    }
+
+    fn node(&self, worker: WorkerId) -> std::ops::Range<u32> {
+        self.inner.node(worker)
+    }
+
+    fn worthwhile_updates(&self) -> usize {
+        self.inner.worthwhile_updates()
     }
 
     fn next(&self, hop: u8, destination: WorkerId) -> WorkerId {
@@ -228,9 +236,9 @@ impl Exchange for Watched {
         self.inner.send(stream, to, frame);
     }
 
-    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes, goes_on: bool) {
         self.finishes.fetch_add(1, Ordering::Relaxed);
-        self.inner.finish(stream, stage_summary);
+        self.inner.finish(stream, stage_summary, goes_on);
     }
 
     fn receive(&mut self, stream: Stream) -> Received {

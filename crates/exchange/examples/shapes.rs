@@ -50,19 +50,23 @@ fn start_network() -> Result<Network, Box<dyn std::error::Error>> {
 }
 
 fn run(shape: &Shape, me: WorkerId, port: &mut Port, bytes: Bytes) -> Duration {
-    let hops: Vec<_> = (0..shape.hops()).map(|hop| shape.outward(hop, me)).collect();
+    let hops: Vec<_> = (0..shape.hops()).map(|hop| shape.outward(hop, me.0)).collect();
     let mut started = Instant::now();
     for stage in 0..WARM_UP_STAGES + TIMED_STAGES {
         if stage == WARM_UP_STAGES {
             started = Instant::now();
         }
-        for (outward, hop) in hops.iter().zip(0..) {
+        for (outward, hop) in hops.iter().zip(1..) {
             let stream = Stream { round: RoundId::Tick(Time(stage as u64)), stage: 0, hop };
-            for &(_, to) in outward.iter().filter(|&&(_, to)| to != me) {
+            for &(_, to) in outward.iter().filter(|&&(_, to)| to != me.0) {
                 let chunks = vec![bytes.slice(..bytes.len() / outward.len())];
-                port.send(stream, to, Frame { arrangement: ArrangementId(0), part: 0, chunks });
+                port.send(
+                    stream,
+                    WorkerId(to),
+                    Frame { arrangement: ArrangementId(0), part: 0, is_final: false, chunks },
+                );
             }
-            port.finish(stream, Bytes::new());
+            port.finish(stream, Bytes::new(), false);
             loop {
                 match port.receive(stream) {
                     Received::Done => break,

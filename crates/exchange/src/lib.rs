@@ -17,7 +17,7 @@
 //! ```
 //!
 //! A [`Mesh`] is the links of one generation. It gives each local worker a [`Port`], through which
-//! frames travel in the hops of a [`Shape`], and the node a [`Channel`] for batches bound for copies.
+//! frames travel between nodes in the hops of a [`Shape`], and the node a [`Channel`] for batches bound for copies.
 
 mod address;
 mod build;

@@ -1,29 +1,27 @@
 //! The shape of an all-to-all: who passes what to whom, in each hop.
 //!
-//! Workers are numbered in a mixed radix, and each hop settles one digit of the destination, the
-//! highest first. So a hop cuts a *group* of consecutive workers into parts, and each worker sends
-//! to one worker in each part; the parts are the next hop's groups. In the last hop a group is a
-//! full mesh. Parts differ in size by at most one *unit*, so any number of workers has a shape.
+//! A node's position among the members is read in a mixed radix, and each hop settles one digit of the destination, the
+//! highest first. So a hop cuts a *group* of consecutive nodes into parts, and each node sends
+//! to one node in each part; the parts are the next hop's groups. In the last hop a group is a
+//! full mesh. Parts differ in size by at most one *unit*, so any number of nodes has a shape.
 //!
-//! From any worker to any other there is exactly one path. A value that every worker merges and
+//! From any node to any other there is exactly one path. A value that every node merges and
 //! passes to all its neighbours is therefore counted exactly once by all.
 
 use std::ops::Range;
 
-use repr::WorkerId;
-
 use crate::Member;
 
-/// Up to this many workers, a second pass over the bytes costs more than the packets that it saves.
+/// Up to this many nodes, a second pass over the bytes costs more than the packets that it saves.
 const MAX_FULL_MESH: u32 = 32;
 const MAX_RADIX: u32 = 16;
-/// With more workers than this, each has so little for a neighbour that one more hop saves more than it costs.
+/// With more nodes than this, each has so little for a neighbour that one more hop saves more than it costs.
 const MAX_FEWEST_HOPS: u32 = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shape {
-    workers: u32,
-    /// So many consecutive workers are never parted, since they share a machine or a node.
+    nodes: u32,
+    /// So many consecutive nodes are never parted, since they share a machine.
     unit: u32,
     /// Into how many parts each hop but the last cuts a group.
     radices: Vec<u32>,
@@ -31,75 +29,75 @@ pub struct Shape {
 
 impl Shape {
     /// A shape with one hop for each of `radices`, and a last one within the groups that remain.
-    pub fn new(workers: u32, radices: &[u32]) -> Self {
-        Self { workers, unit: 1, radices: radices.iter().map(|&radix| radix.max(1)).collect() }
+    pub fn new(nodes: u32, radices: &[u32]) -> Self {
+        Self { nodes, unit: 1, radices: radices.iter().map(|&radix| radix.max(1)).collect() }
     }
 
-    /// Enough hops to keep every worker's neighbours few. Where members are listed machine by
+    /// Enough hops to keep every node's neighbours few. Where members are listed machine by
     /// machine and machines are alike, the last hop stays within a machine or a few.
     pub fn choose(members: &[Member]) -> Self {
-        let workers: u32 = members.iter().map(|member| member.workers).sum();
-        if workers <= MAX_FULL_MESH {
-            return Self::new(workers, &[]);
+        let nodes = members.len() as u32;
+        // Simulated clusters are small, and are to have several hops too.
+        let [max_full_mesh, max_radix] = [MAX_FULL_MESH, MAX_RADIX].map(|max| host::scaled(max.into()).max(3) as u32);
+        if nodes <= max_full_mesh {
+            return Self::new(nodes, &[]);
         }
-        let machines = members.chunk_by(|a, b| a.machine == b.machine);
-        let machine_unit = machines.map(|nodes| nodes.iter().map(|node| node.workers).sum()).fold(0, gcd);
-        let node_unit = members.iter().map(|member| member.workers).fold(0, gcd);
-        let unit = [machine_unit, node_unit].into_iter().find(|&unit| unit <= MAX_FULL_MESH).unwrap_or(1);
-        let hops = (workers - 1).ilog(MAX_RADIX) + 1 + u32::from(workers > MAX_FEWEST_HOPS);
-        let last_group_units = ((root(workers, hops) + unit / 2) / unit).max(1);
-        let mut groups = (workers / unit).div_ceil(last_group_units);
+        let machine_unit = members.chunk_by(|a, b| a.machine == b.machine).map(|nodes| nodes.len() as u32).fold(0, gcd);
+        let unit = if machine_unit <= max_full_mesh { machine_unit } else { 1 };
+        let hops = (nodes - 1).ilog(max_radix) + 1 + u32::from(nodes > MAX_FEWEST_HOPS);
+        let last_group_units = ((root(nodes, hops) + unit / 2) / unit).max(1);
+        let mut groups = (nodes / unit).div_ceil(last_group_units);
         let radices = (1..hops).rev().map(|hops_left| {
             let radix = root(groups, hops_left);
             groups = groups.div_ceil(radix);
             radix
         });
-        Self { workers, unit, radices: radices.collect() }
+        Self { nodes, unit, radices: radices.collect() }
     }
 
-    pub fn workers(&self) -> u32 {
-        self.workers
+    pub fn nodes(&self) -> u32 {
+        self.nodes
     }
 
     pub fn hops(&self) -> u8 {
         self.radices.len() as u8 + 1
     }
 
-    /// Where `from` passes data in `hop`: for each range of destinations, in order, one worker among them.
-    pub fn outward(&self, hop: u8, from: WorkerId) -> Vec<(Range<u32>, WorkerId)> {
+    /// Where `from` passes data in `hop`: for each range of destinations, in order, one node among them.
+    pub fn outward(&self, hop: u8, from: u32) -> Vec<(Range<u32>, u32)> {
         let parts = self.parts(hop, self.group(hop, from));
-        let own = parts.partition_point(|part| part.end <= from.0);
-        let offset = from.0 - parts[own].start;
+        let own = parts.partition_point(|part| part.end <= from);
+        let offset = from - parts[own].start;
         parts.into_iter().map(|part| (part.clone(), self.counterpart(own, offset, &part))).collect()
     }
 
-    /// The workers other than `to` that pass it data in `hop`.
-    pub fn inward(&self, hop: u8, to: WorkerId) -> Vec<WorkerId> {
+    /// The nodes other than `to` that pass it data in `hop`.
+    pub fn inward(&self, hop: u8, to: u32) -> Vec<u32> {
         let parts = self.parts(hop, self.group(hop, to));
-        let target = &parts[parts.partition_point(|part| part.end <= to.0)];
+        let target = &parts[parts.partition_point(|part| part.end <= to)];
         let senders = parts.iter().enumerate().flat_map(|(index, part)| {
             part.clone().filter(move |from| self.counterpart(index, from - part.start, target) == to)
         });
-        senders.map(WorkerId).filter(|&from| from != to).collect()
+        senders.filter(|&from| from != to).collect()
     }
 
-    /// The worker in `part` that stands for the one at `offset` in the part numbered `own`.
-    fn counterpart(&self, own: usize, offset: u32, part: &Range<u32>) -> WorkerId {
+    /// The node in `part` that stands for the one at `offset` in the part numbered `own`.
+    fn counterpart(&self, own: usize, offset: u32, part: &Range<u32>) -> u32 {
         let size = part.end - part.start;
-        // The workers that a smaller part has no match for take turns, so none of it relays twice its share.
-        WorkerId(part.start + if offset < size { offset } else { (offset + own as u32 * self.unit) % size })
+        // The nodes that a smaller part has no match for take turns, so none of it relays twice its share.
+        part.start + if offset < size { offset } else { (offset + own as u32 * self.unit) % size }
     }
 
-    fn group(&self, hop: u8, worker: WorkerId) -> Range<u32> {
-        (0..hop).fold(0..self.workers, |group, earlier| {
+    fn group(&self, hop: u8, node: u32) -> Range<u32> {
+        (0..hop).fold(0..self.nodes, |group, earlier| {
             let parts = self.parts(earlier, group);
-            parts[parts.partition_point(|part| part.end <= worker.0)].clone()
+            parts[parts.partition_point(|part| part.end <= node)].clone()
         })
     }
 
     fn parts(&self, hop: u8, group: Range<u32>) -> Vec<Range<u32>> {
         let Some(&radix) = self.radices.get(usize::from(hop)) else {
-            return group.map(|worker| worker..worker + 1).collect();
+            return group.map(|node| node..node + 1).collect();
         };
         let units = (group.end - group.start) / self.unit;
         let parts = radix.min(units);
@@ -152,8 +150,8 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(100))]
         #[test]
-        fn there_is_exactly_one_path_to_each_worker_and_routing_follows_it(shape in shape(), from: prop::sample::Index) {
-            let mut reached = vec![(0..shape.workers, WorkerId(from.index(shape.workers as usize) as u32))];
+        fn there_is_exactly_one_path_to_each_node_and_routing_follows_it(shape in shape(), from: prop::sample::Index) {
+            let mut reached = vec![(0..shape.nodes, from.index(shape.nodes as usize) as u32)];
             for hop in 0..shape.hops() {
                 let mut next = Vec::new();
                 for (destinations, at) in reached {
@@ -164,16 +162,16 @@ mod tests {
                 }
                 reached = next;
             }
-            prop_assert!(reached.into_iter().eq((0..shape.workers).map(|to| (to..to + 1, WorkerId(to)))));
+            prop_assert!(reached.into_iter().eq((0..shape.nodes).map(|to| (to..to + 1, to))));
         }
 
         #[test]
         fn senders_and_receivers_agree_on_who_are_neighbours(shape in shape()) {
             for hop in 0..shape.hops() {
                 let (mut sent, mut expected) = (BTreeSet::new(), BTreeSet::new());
-                for worker in (0..shape.workers).map(WorkerId) {
-                    sent.extend(shape.outward(hop, worker).into_iter().map(|(_, to)| (worker, to)).filter(|(a, b)| a != b));
-                    expected.extend(shape.inward(hop, worker).into_iter().map(|from| (from, worker)));
+                for node in 0..shape.nodes {
+                    sent.extend(shape.outward(hop, node).into_iter().map(|(_, to)| (node, to)).filter(|(a, b)| a != b));
+                    expected.extend(shape.inward(hop, node).into_iter().map(|from| (from, node)));
                 }
                 prop_assert_eq!(sent, expected);
             }
@@ -181,21 +179,27 @@ mod tests {
     }
 
     #[test]
-    fn no_worker_has_many_neighbours_whatever_the_size() {
+    fn no_node_has_many_neighbours_whatever_the_size() {
         for (machines, nodes, hops) in [(4, 1, 1), (127, 1, 2), (128, 1, 2), (16, 8, 2), (997, 1, 4), (124, 8, 4)] {
             let shape = Shape::choose(&members(&vec![vec![1; nodes]; machines]));
             assert_eq!(shape.hops(), hops);
-            for (hop, worker) in (0..hops).flat_map(|hop| (0..shape.workers).map(move |w| (hop, WorkerId(w)))) {
-                assert!(shape.outward(hop, worker).len() <= 16 && shape.inward(hop, worker).len() <= 16, "{shape:?}");
+            for (hop, node) in (0..hops).flat_map(|hop| (0..shape.nodes).map(move |w| (hop, w))) {
+                assert!(shape.outward(hop, node).len() <= 16 && shape.inward(hop, node).len() <= 16, "{shape:?}");
             }
         }
+    }
+
+    #[test]
+    fn the_shape_does_not_depend_on_the_workers() {
+        let shape = Shape::choose(&members(&vec![vec![8]; 125]));
+        assert_eq!((shape.hops(), shape), (2, Shape::choose(&members(&vec![vec![1]; 125]))));
     }
 
     #[test]
     fn the_last_hop_stays_within_a_machine_of_eight() {
         let shape = Shape::choose(&members(&vec![vec![1; 8]; 125]));
         for from in 0..1000 {
-            assert!(shape.outward(shape.hops() - 1, WorkerId(from)).iter().all(|(_, to)| to.0 / 8 == from / 8));
+            assert!(shape.outward(shape.hops() - 1, from).iter().all(|(_, to)| to / 8 == from / 8));
         }
     }
 }

@@ -36,7 +36,7 @@ impl Cluster {
     }
 
     fn enter(&self, node: usize, generation: u64, radices: &[u32]) -> (Mesh, Vec<Worker>) {
-        let shape = Shape::new(self.members.iter().map(|member| member.workers).sum(), radices);
+        let shape = Shape::new(self.members.len() as u32, radices);
         let bells: Vec<Arc<Notify>> = (0..self.members[node].workers).map(|_| Arc::default()).collect();
         let rung = bells.clone();
         let wake = move |worker: usize| rung[worker].notify_one();
@@ -61,18 +61,22 @@ impl Worker {
     }
 }
 
+/// A tick's first hop between nodes.
 fn tick(time: u64) -> Stream {
-    Stream { round: RoundId::Tick(Time(time)), stage: 0, hop: 0 }
+    Stream { round: RoundId::Tick(Time(time)), stage: 0, hop: 1 }
 }
 
 /// A frame whose arrangement is its destination, and whose bytes all name its source.
 fn frame(from: u32, to: u32, bytes: usize) -> Frame {
-    Frame { arrangement: ArrangementId(to.into()), part: from as u8, chunks: vec![vec![from as u8; bytes].into()] }
+    let chunks = vec![vec![from as u8; bytes].into()];
+    Frame { arrangement: ArrangementId(to.into()), part: from as u8, is_final: false, chunks }
 }
 
 /// One worker's part in one all-to-all, whose stage summaries add up to the number of workers.
 struct AllToAll {
     stream: Stream,
+    /// Whether its own frames go through the relay.
+    gathers: bool,
     unsent: Vec<Frame>,
     kept: Vec<Frame>,
     sum: u8,
@@ -84,28 +88,39 @@ struct AllToAll {
 impl AllToAll {
     /// Goes as far as it can without waiting, and says whether it is done.
     fn advance(&mut self, me: WorkerId, port: &mut Port) -> bool {
-        while self.stream.hop < port.hops() {
+        let (relay, last) = (self.stream.round.relay(&port.node(me)), port.hops_between_nodes() + 1);
+        while self.stream.hop <= last {
+            let hop = self.stream.hop;
+            self.finished |= hop > 0 && me != relay && self.unsent.is_empty();
             for frame in std::mem::take(&mut self.unsent) {
-                match port.next(self.stream.hop, WorkerId(frame.arrangement.0 as u32)) {
+                let destination = WorkerId(frame.arrangement.0 as u32);
+                let next = match hop {
+                    0 if self.gathers => relay,
+                    0 => me,
+                    _ if hop == last => destination,
+                    _ => port.next(hop, destination),
+                };
+                match next {
                     to if to == me => self.kept.push(frame),
                     to if port.has_credit(self.stream, to) => port.send(self.stream, to, frame),
                     _ => self.unsent.push(frame),
                 }
             }
             if self.unsent.is_empty() && !std::mem::replace(&mut self.finished, true) {
-                port.finish(self.stream, vec![self.sum].into());
+                let stage_summary = Vec::from_iter(((me == relay) != (hop == 0)).then_some(self.sum));
+                port.finish(self.stream, stage_summary.into(), !self.kept.is_empty());
             }
             while !self.drained {
                 match port.receive(self.stream) {
                     Received::Frame(frame) => self.kept.push(frame),
-                    Received::StageSummary(stage_summary) => self.heard += stage_summary[0],
+                    Received::StageSummary(stage_summary) if me == relay => self.heard += stage_summary[0],
+                    Received::StageSummary(stage_summary) if hop == last => self.sum = stage_summary[0],
+                    Received::StageSummary(_) => {}
                     Received::Pending => return false,
                     Received::Done => self.drained = true,
                 }
             }
-            if !self.finished {
-                return false;
-            }
+            assert!(self.finished, "a stream is not done before all who take part have finished");
             self.unsent = std::mem::take(&mut self.kept);
             self.sum += std::mem::take(&mut self.heard);
             (self.finished, self.drained) = (false, false);
@@ -115,12 +130,14 @@ impl AllToAll {
     }
 }
 
-/// Runs two ticks and a background round at once, in each of which every worker sends `frames` to every worker.
+/// Runs two ticks and a background round at once, in each of which every worker sends `frames` to every worker. In the
+/// first stage all do so through their relays, in the next none, and in the last some.
 async fn shuffle(mut worker: Worker, me: u32, workers: u32, frames: usize, bytes: usize) {
     for stage in 0..3 {
         let mut rounds = [RoundId::Tick(Time(1)), RoundId::Tick(Time(2)), RoundId::Background { number: 0, pass: 0 }]
             .map(|round| AllToAll {
                 stream: Stream { round, stage, hop: 0 },
+                gathers: [true, false, me.is_multiple_of(3)][usize::from(stage)],
                 unsent: (0..workers).flat_map(|to| vec![frame(me, to, bytes); frames]).collect(),
                 kept: Vec::new(),
                 sum: 1,
@@ -150,7 +167,7 @@ async fn shuffle_all(cluster: &Cluster, radices: &[u32], frames: usize, bytes: u
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_frame_and_stage_summary_arrives_once_in_any_shape() {
     let shapes: [(&[u32], &[u32]); 5] =
-        [(&[1], &[]), (&[4], &[2]), (&[1; 13], &[3]), (&[3, 1, 4, 1, 5], &[]), (&[2, 7, 1, 8, 2, 3], &[3, 2])];
+        [(&[1], &[]), (&[4], &[]), (&[1; 13], &[3]), (&[3, 1, 4, 1, 5], &[]), (&[2, 7, 1, 8, 2, 3], &[3, 2])];
     for (workers, radices) in shapes {
         shuffle_all(&Cluster::new(workers).await, radices, 2, 100).await;
     }
@@ -188,8 +205,10 @@ async fn a_receiver_that_takes_nothing_stops_one_stream_and_no_other() {
         assert!(sent < 100);
     }
     assert!(workers[0].port.has_credit(tick(1), WorkerId(1)));
-    workers[0].port.finish(tick(1), Bytes::new());
+    workers.iter_mut().for_each(|worker| worker.port.finish(tick(1), Bytes::new(), false));
     assert_eq!(workers[1].receive(tick(1)).await, Received::Done);
+    assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
+    workers[0].woken.notified().now_or_never();
     assert!(!workers[0].port.has_credit(tick(2), WorkerId(1)));
     for _ in 0..sent {
         workers[1].receive(tick(2)).await;
@@ -199,18 +218,39 @@ async fn a_receiver_that_takes_nothing_stops_one_stream_and_no_other() {
 }
 
 #[tokio::test]
-async fn a_small_stage_costs_one_write_a_link_however_many_workers_send() {
+async fn a_small_stage_costs_a_link_one_message_in_one_write_however_many_workers_send() {
     let cluster = Cluster::new(&[4, 4]).await;
     let (_meshes, mut workers) = cluster.enter_all(&[]);
     for time in 1..=10 {
         for (worker, from) in workers[..4].iter_mut().zip(0..) {
             (4..8).for_each(|to| worker.port.send(tick(time), WorkerId(to), frame(from, to, 100)));
         }
-        workers.iter_mut().for_each(|worker| worker.port.finish(tick(time), Bytes::new()));
+        for stream in [Stream { hop: 0, ..tick(time) }, tick(time)] {
+            workers.iter_mut().for_each(|worker| worker.port.finish(stream, Bytes::new(), stream.hop == 0));
+        }
         while workers[7].receive(tick(time)).await != Received::Done {}
     }
     let traffic = cluster.networks[0].traffic();
-    assert_eq!((traffic.frames, traffic.frame_bytes, traffic.writes), (160, 16_000, 10));
+    assert_eq!((traffic.frames, traffic.frame_bytes, traffic.messages, traffic.writes), (160, 16_000, 10, 10));
+}
+
+#[tokio::test]
+async fn a_worker_with_nothing_to_pass_on_is_woken_only_by_the_last_hop() {
+    let cluster = Cluster::new(&[3; 4]).await;
+    let (_meshes, mut workers) = cluster.enter_all(&[2]);
+    let mut stream = Stream { hop: 0, ..tick(1) };
+    let relays = [0, 3, 6, 9].map(|first| stream.round.relay(&(first..first + 3)).0 as usize);
+    let others = Vec::from_iter((0..12).filter(|worker| !relays.contains(worker)));
+    others.iter().for_each(|&other| workers[other].port.finish(stream, Bytes::new(), false));
+    for _ in 0..4 {
+        assert!(others.iter().all(|&other| workers[other].woken.notified().now_or_never().is_none()));
+        relays.iter().for_each(|&relay| workers[relay].port.finish(stream, Bytes::new(), false));
+        for relay in relays {
+            assert_eq!(workers[relay].receive(stream).await, Received::Done);
+        }
+        stream = stream.next();
+    }
+    assert!(others.iter().all(|&other| workers[other].woken.notified().now_or_never().is_some()));
 }
 
 #[tokio::test]
@@ -220,7 +260,7 @@ async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped
         let send = |generation: u64| {
             let (mesh, mut workers) = cluster.enter(early, generation, &[]);
             workers[0].port.send(tick(1), WorkerId(late as u32), frame(0, 0, generation as usize));
-            workers[0].port.finish(tick(1), Bytes::new());
+            workers[0].port.finish(tick(1), Bytes::new(), false);
             mesh.channel().send(late, vec![generation.to_string().into()]);
             mesh
         };
@@ -230,6 +270,7 @@ async fn frames_of_a_newer_generation_wait_and_those_of_an_older_one_are_dropped
         let _new = send(2);
         behind.broken().await;
         let (mesh, mut workers) = cluster.enter(late, 2, &[]);
+        workers[0].port.finish(tick(1), Bytes::new(), false);
         assert_eq!(workers[0].receive(tick(1)).await, Received::Frame(frame(0, 0, 2)));
         assert_eq!(workers[0].receive(tick(1)).await, Received::Done);
         assert_eq!(mesh.channel().receive().await, Some((early, vec!["2".into()])));
@@ -241,7 +282,7 @@ async fn greet_each_other(cluster: &Cluster, generation: u8) -> Vec<(Mesh, Vec<W
     let mut nodes = Vec::from_iter((0..2).map(|node| cluster.enter(node, generation.into(), &[])));
     for (other, (mesh, workers)) in [1, 0].into_iter().zip(&mut nodes) {
         workers[0].port.send(tick(1), WorkerId(other), frame(generation.into(), 0, 1));
-        workers[0].port.finish(tick(1), Bytes::new());
+        workers[0].port.finish(tick(1), Bytes::new(), false);
         mesh.channel().send(other as usize, vec![vec![generation].into()]);
     }
     for (other, (mesh, workers)) in [1, 0].into_iter().zip(&mut nodes) {
@@ -309,12 +350,12 @@ async fn a_node_that_is_still_in_an_older_generation_is_told_that_its_link_is_br
 async fn a_cut_link_is_reported_by_both_ends_and_never_looks_finished() {
     let cluster = Cluster::new(&[1, 1]).await;
     let (meshes, mut workers) = cluster.enter_all(&[]);
-    workers[0].port.finish(tick(1), Bytes::new());
+    workers.iter_mut().for_each(|worker| worker.port.finish(tick(1), Bytes::new(), false));
     assert_eq!(workers[1].receive(tick(1)).await, Received::Done);
     cluster.networks[0].cut(&cluster.members[1].address);
     let blamed = join_all(meshes.iter().map(Mesh::broken)).await;
     assert_eq!([&blamed[0].0, &blamed[1].0], [&cluster.members[1].address, &cluster.members[0].address]);
-    workers[0].port.finish(tick(2), Bytes::new());
+    workers.iter_mut().for_each(|worker| worker.port.finish(tick(2), Bytes::new(), false));
     assert_eq!(workers[1].port.receive(tick(2)), Received::Pending);
 }
 
@@ -357,7 +398,8 @@ async fn a_channel_message_with_more_parts_or_bytes_than_one_message_holds_arriv
 async fn a_peer_that_ends_a_stream_twice_breaks_its_link_and_does_not_end_it_for_another() {
     let cluster = Cluster::new(&[1, 1, 1]).await;
     let (meshes, mut workers) = cluster.enter_all(&[]);
-    (0..2).for_each(|_| workers[0].port.finish(tick(1), Bytes::new()));
+    (0..2).for_each(|_| workers[0].port.finish(tick(1), Bytes::new(), false));
     timeout(TIME_LIMIT, meshes[1].broken()).await.unwrap();
+    workers[1].port.finish(tick(1), Bytes::new(), false);
     assert_eq!(workers[1].port.receive(tick(1)), Received::Pending);
 }

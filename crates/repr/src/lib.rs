@@ -18,7 +18,7 @@ mod version;
 #[cfg(feature = "datafusion")]
 pub use enum_type::EnumType;
 pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
-pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
+pub use exchange::{Endings, Exchange, Frame, Listener, Received, RoundId, Stream};
 pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};
 pub use numeric::{Numeric, NumericSum, Rounding};

@@ -68,7 +68,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     let shape = Shape {
         nodes,
         nodes_a_machine,
-        workers: pick(&[1, 1, 1, 1, 2]),
+        workers: pick(&[&[1][..], &[1], &[1], &[2], &[1, 3, 2, 1]]),
         copies: draw(2..=max_copies),
         timer_slack_ms: pick(&[1, 7, 17, 17]),
     };

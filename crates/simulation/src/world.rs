@@ -30,7 +30,8 @@ pub struct Shape {
     /// Those that found it. More may join.
     pub nodes: usize,
     pub nodes_a_machine: usize,
-    pub workers: usize,
+    /// The nodes have these numbers of workers in turn.
+    pub workers: &'static [usize],
     pub copies: u32,
     /// Timers fire on multiples of this, as a kernel that saves power has them do.
     pub timer_slack_ms: u64,
@@ -157,7 +158,7 @@ impl World {
             seeds: (0..self.shape.nodes).map(address_of).collect(),
             disk_never_goes_back: false,
             machine: format!("m{}", self.machine_of(id).start),
-            workers: self.shape.workers,
+            workers: self.shape.workers[id % self.shape.workers.len()],
             copies: Some(self.shape.copies),
             sealing_keys: Default::default(),
             memory_bytes: Some(MEMORY_BYTES),

@@ -1,117 +1,172 @@
-//! An [`Exchange`] through shared memory, with the hops and credits of a real one.
+//! An [`Exchange`] through shared memory, with the nodes, hops and credits of a real one.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use repr::{Exchange, Frame, Received, Stream, Time, WorkerId};
+use repr::{Endings, Exchange, Frame, Listener, Received, Stream, Time, WorkerId};
+
+const WORTHWHILE_UPDATES: usize = 2048;
 
 /// What has been sent to one worker in one stream.
 #[derive(Default)]
 struct Inbox {
     queue: VecDeque<(WorkerId, Received)>,
     in_flight_bytes: HashMap<WorkerId, usize>,
-    finished: u32,
+}
+
+#[derive(Default)]
+struct Inboxes(HashMap<(WorkerId, Stream), Inbox>);
+
+impl Inboxes {
+    fn of(&mut self, worker: WorkerId, stream: Stream) -> &mut Inbox {
+        self.0.entry((worker, stream)).or_default()
+    }
+}
+
+impl Listener for Inboxes {
+    fn tell(&mut self, worker: WorkerId, stream: Stream, news: Received) {
+        self.of(worker, stream).queue.push_back((worker, news));
+    }
+
+    fn wake(&mut self, _: WorkerId) {}
+}
+
+struct Shared {
+    inboxes: Inboxes,
+    /// By node.
+    endings: Vec<Endings>,
+    last_reopened: Time,
 }
 
 /// One worker's end. It wakes nobody: poll the workers.
 pub struct LocalExchange {
     me: WorkerId,
     radices: Vec<u32>,
+    /// Each node's workers.
+    nodes: Vec<Range<u32>>,
     credit_bytes: usize,
-    inboxes: Arc<[Mutex<HashMap<Stream, Inbox>>]>,
-    last_reopened: Arc<Mutex<Time>>,
+    worthwhile_updates: usize,
+    shared: Arc<Mutex<Shared>>,
 }
 
 impl LocalExchange {
-    /// Connects as many workers as the product of `radices`, with one hop for each.
+    /// Connects as many nodes of one worker as the product of `radices`, with one hop for each.
     pub fn connect(radices: &[u32], credit_bytes: usize) -> Vec<LocalExchange> {
-        let workers = 0..radices.iter().product();
-        let inboxes: Arc<[_]> = workers.clone().map(|_| Mutex::default()).collect();
-        let last_reopened = Arc::new(Mutex::new(Time::MIN));
+        let workers = vec![1; radices.iter().product::<u32>() as usize];
+        Self::connect_nodes(radices, &workers, credit_bytes, WORTHWHILE_UPDATES)
+    }
+
+    /// The same, with so many `workers` on each node.
+    pub fn connect_nodes(
+        radices: &[u32],
+        workers: &[u32],
+        credit_bytes: usize,
+        worthwhile_updates: usize,
+    ) -> Vec<LocalExchange> {
+        assert_eq!(workers.len(), radices.iter().product::<u32>() as usize, "each node has its workers");
+        let mut all = 0;
+        let nodes = Vec::from_iter(workers.iter().map(|count| {
+            all += count;
+            all - count..all
+        }));
+        let endings = |node: &Range<u32>| Endings::new(node.clone(), radices.iter().map(|radix| *radix as usize - 1));
+        let endings = nodes.iter().map(endings).collect();
+        let shared = Arc::new(Mutex::new(Shared { inboxes: Inboxes::default(), endings, last_reopened: Time::MIN }));
         let end = |me| LocalExchange {
             me: WorkerId(me),
             radices: radices.to_vec(),
+            nodes: nodes.clone(),
             credit_bytes,
-            inboxes: inboxes.clone(),
-            last_reopened: last_reopened.clone(),
+            worthwhile_updates,
+            shared: shared.clone(),
         };
-        workers.map(end).collect()
+        (0..all).map(end).collect()
     }
 
-    /// What the hop's digit is worth, and how many values it has.
-    fn digit(&self, hop: u8) -> (u32, u32) {
-        (self.radices[..hop.into()].iter().product(), self.radices[usize::from(hop)])
+    fn node_of(&self, worker: WorkerId) -> usize {
+        self.nodes.partition_point(|node| node.end <= worker.0)
     }
 
-    fn neighbour(&self, hop: u8, digit: u32) -> WorkerId {
-        let (weight, radix) = self.digit(hop);
-        WorkerId(self.me.0 - self.me.0 / weight % radix * weight + digit * weight)
+    /// What the digit of a hop between nodes is worth, and how many values it has.
+    fn digit(&self, hop: u8) -> Option<(usize, usize)> {
+        let (&radix, earlier) = self.radices.get(..hop.into())?.split_last()?;
+        Some((earlier.iter().product::<u32>() as usize, radix as usize))
     }
 
-    fn with_inbox<T>(&self, stream: Stream, worker: WorkerId, change: impl FnOnce(&mut Inbox) -> T) -> T {
-        change(self.inboxes[worker.0 as usize].lock().entry(stream).or_default())
+    /// The nodes that this one sends to, by their digits. It is among them.
+    fn neighbours(&self, hop: u8) -> Vec<usize> {
+        let ((weight, radix), node) = (self.digit(hop).unwrap_or((1, 1)), self.node_of(self.me));
+        (0..radix).map(|digit| node - node / weight % radix * weight + digit * weight).collect()
     }
 }
 
 impl Exchange for LocalExchange {
-    fn hops(&self) -> u8 {
+    fn hops_between_nodes(&self) -> u8 {
         self.radices.len() as u8
     }
 
+    fn node(&self, worker: WorkerId) -> Range<u32> {
+        self.nodes[self.node_of(worker)].clone()
+    }
+
     fn next(&self, hop: u8, destination: WorkerId) -> WorkerId {
-        let (weight, radix) = self.digit(hop);
-        self.neighbour(hop, destination.0 / weight % radix)
+        let (weight, radix) = self.digit(hop).expect("it is asked only about hops between nodes");
+        let workers = &self.nodes[self.neighbours(hop)[self.node_of(destination) / weight % radix]];
+        WorkerId(workers.start + (self.me.0 - self.node(self.me).start) % workers.len() as u32)
+    }
+
+    fn worthwhile_updates(&self) -> usize {
+        self.worthwhile_updates
     }
 
     fn has_credit(&mut self, stream: Stream, to: WorkerId) -> bool {
-        self.with_inbox(stream, to, |inbox| {
-            inbox.in_flight_bytes.get(&self.me).is_none_or(|&bytes| bytes <= self.credit_bytes)
-        })
+        let mut shared = self.shared.lock();
+        shared.inboxes.of(to, stream).in_flight_bytes.get(&self.me).is_none_or(|&bytes| bytes <= self.credit_bytes)
     }
 
     fn send(&mut self, stream: Stream, to: WorkerId, frame: Frame) {
-        self.with_inbox(stream, to, |inbox| {
-            *inbox.in_flight_bytes.entry(self.me).or_default() += frame.size_bytes();
-            inbox.queue.push_back((self.me, Received::Frame(frame)));
-        });
+        assert!(self.neighbours(stream.hop).contains(&self.node_of(to)), "a worker sends only to its neighbours");
+        let mut shared = self.shared.lock();
+        if !frame.is_final {
+            shared.endings[self.node_of(to)].engage(stream, to);
+        }
+        let inbox = shared.inboxes.of(to, stream);
+        *inbox.in_flight_bytes.entry(self.me).or_default() += frame.size_bytes();
+        inbox.queue.push_back((self.me, Received::Frame(frame)));
     }
 
-    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
-        let neighbours = (0..self.digit(stream.hop).1).map(|digit| self.neighbour(stream.hop, digit));
-        for to in neighbours.filter(|&to| to != self.me) {
-            self.with_inbox(stream, to, |inbox| {
-                inbox.queue.push_back((self.me, Received::StageSummary(stage_summary.clone())));
-                inbox.finished += 1;
-            });
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes, goes_on: bool) {
+        let (Shared { inboxes, endings, .. }, node) = (&mut *self.shared.lock(), self.node_of(self.me));
+        if goes_on {
+            endings[node].engage(stream, self.me);
+        }
+        let Some(summaries) = endings[node].finish(stream, self.me, stage_summary, inboxes) else { return };
+        for to in self.neighbours(stream.hop).into_iter().filter(|&to| to != node) {
+            endings[to].hear(stream, node, &summaries, inboxes);
         }
     }
 
     fn reopen(&mut self, tick: Time) {
-        let mut last = self.last_reopened.lock();
+        let last = &mut self.shared.lock().last_reopened;
         *last = tick.max(*last);
     }
 
     fn last_reopened(&self) -> Time {
-        *self.last_reopened.lock()
+        self.shared.lock().last_reopened
     }
 
     fn receive(&mut self, stream: Stream) -> Received {
-        let mut inboxes = self.inboxes[self.me.0 as usize].lock();
-        let inbox = inboxes.entry(stream).or_default();
-        match inbox.queue.pop_front() {
-            Some((from, received)) => {
-                if let Received::Frame(frame) = &received {
-                    *inbox.in_flight_bytes.entry(from).or_default() -= frame.size_bytes();
-                }
-                received
-            }
-            None if inbox.finished + 1 < self.digit(stream.hop).1 => Received::Pending,
-            None => {
-                inboxes.remove(&stream);
-                Received::Done
-            }
+        let inboxes = &mut self.shared.lock().inboxes;
+        let inbox = inboxes.of(self.me, stream);
+        let Some((from, received)) = inbox.queue.pop_front() else { return Received::Pending };
+        match &received {
+            Received::Frame(frame) => *inbox.in_flight_bytes.entry(from).or_default() -= frame.size_bytes(),
+            Received::Done => drop(inboxes.0.remove(&(self.me, stream))),
+            _ => {}
         }
+        received
     }
 }

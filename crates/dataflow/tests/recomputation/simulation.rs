@@ -21,7 +21,19 @@ pub use storms::{Outcome, Storm};
 
 use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, View, World, bag, tables};
 
-const SHAPES: &[&[u32]] = &[&[1], &[2], &[3], &[4], &[2, 2], &[3, 2], &[2, 1, 2], &[2, 2, 2]];
+/// The radices of the hops between nodes, and each node's workers.
+const SHAPES: &[(&[u32], &[u32])] = &[
+    (&[], &[1]),
+    (&[], &[3]),
+    (&[2], &[1, 1]),
+    (&[2], &[2, 2]),
+    (&[3], &[1, 3, 2]),
+    (&[4], &[1; 4]),
+    (&[2, 2], &[2; 4]),
+    (&[3, 2], &[1, 2, 1, 1, 2, 1]),
+    (&[2, 1, 2], &[3, 1, 1, 2]),
+    (&[2, 2, 2], &[1; 8]),
+];
 /// How far `since` lags the committed time.
 const HISTORY_MS: u64 = 400;
 const SHARDS: usize = 12;
@@ -259,7 +271,9 @@ impl<'a> Simulation<'a> {
         self.seen.cut_switches += usize::from(unsaved.any(|(_, batch)| batch.schema().key().is_empty()));
         self.uncommitted.clear();
         let credit_bytes = *[0, 300, 1 << 20].choose(&mut self.random).unwrap();
-        let exchanges = LocalExchange::connect(SHAPES.choose(&mut self.random).unwrap(), credit_bytes);
+        let (radices, workers) = SHAPES.choose(&mut self.random).unwrap();
+        let worthwhile_updates = *[0, 2, 2048].choose(&mut self.random).unwrap();
+        let exchanges = LocalExchange::connect_nodes(radices, workers, credit_bytes, worthwhile_updates);
         let survival = *[0.0, 0.7, 1.0].choose(&mut self.random).unwrap();
         self.workers.resize_with(exchanges.len(), || Worker::new(self.weather.tuning));
         if self.weather.absences {

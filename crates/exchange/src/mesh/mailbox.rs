@@ -1,12 +1,11 @@
 //! What has arrived for one worker, and how much credit it has used.
 //!
-//! A worker is woken only when that is worth a switch of threads: a stream is complete, a good amount
+//! A worker is woken only when that is worth a switch of threads: a stream that it waits for is done, a good amount
 //! of it is waiting, or credit that it lacked is back. A sender that is out of credit has at least
 //! half of that credit waiting or on its way, which is more than a good amount, so it is never left stuck.
 
 use std::collections::{HashMap, VecDeque};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use repr::{Frame, Received, Stream, WorkerId};
 
@@ -18,8 +17,6 @@ const WAKE_BYTES: usize = CREDIT_BYTES / 8;
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
 pub(super) struct Mailbox {
-    /// How many workers send to this one, by hop.
-    senders: Vec<usize>,
     wake: Box<dyn Fn() + Send + Sync>,
     inboxes: Mutex<HashMap<Stream, Inbox>>,
     /// For the streams that the worker has begun and not finished, by receiver.
@@ -28,10 +25,10 @@ pub(super) struct Mailbox {
 
 #[derive(Default)]
 struct Inbox {
-    waiting: VecDeque<(WorkerId, Received)>,
+    frames: VecDeque<(WorkerId, Frame)>,
     waiting_bytes: usize,
-    /// The senders that have finished.
-    ended: Vec<WorkerId>,
+    /// Stage summaries, and at last the end. They are taken only when no frame is waiting.
+    news: VecDeque<Received>,
     /// Taken from each sender, and not yet credited to it.
     owed_bytes: HashMap<WorkerId, usize>,
 }
@@ -42,69 +39,50 @@ pub(super) struct Refund {
     pub bytes: usize,
 }
 
-fn charge_bytes(frame: &Frame) -> usize {
+pub(super) fn charge_bytes(frame: &Frame) -> usize {
     frame.size_bytes() + FRAME_OVERHEAD_BYTES
 }
 
 impl Mailbox {
-    pub fn new(senders: Vec<usize>, wake: Box<dyn Fn() + Send + Sync>) -> Self {
-        Self { senders, wake, inboxes: Mutex::default(), in_flight_bytes: Mutex::default() }
+    pub fn new(wake: Box<dyn Fn() + Send + Sync>) -> Self {
+        Self { wake, inboxes: Mutex::default(), in_flight_bytes: Mutex::default() }
     }
 
     pub fn wake(&self) {
         (self.wake)();
     }
 
-    pub fn put_frame(&self, stream: Stream, from: WorkerId, frame: Frame) -> Option<()> {
-        self.put(stream, from, |inbox| {
-            inbox.waiting_bytes += charge_bytes(&frame);
-            inbox.waiting.push_back((from, Received::Frame(frame)));
-            inbox.waiting_bytes >= WAKE_BYTES
-        })
-    }
-
-    pub fn put_end(&self, stream: Stream, from: WorkerId, stage_summary: Bytes) -> Option<()> {
-        self.put(stream, from, |inbox| {
-            inbox.waiting.extend((!stage_summary.is_empty()).then_some((from, Received::StageSummary(stage_summary))));
-            inbox.ended.push(from);
-            self.is_complete(stream, inbox)
-        })
-    }
-
-    /// `None` if `from` has ended the stream already.
-    fn put(&self, stream: Stream, from: WorkerId, add: impl FnOnce(&mut Inbox) -> bool) -> Option<()> {
+    pub fn put_frame(&self, stream: Stream, from: WorkerId, frame: Frame) {
         let mut inboxes = self.inboxes.lock();
         let inbox = inboxes.entry(stream).or_default();
-        let worth_waking = (!inbox.ended.contains(&from)).then(|| add(inbox))?;
+        inbox.waiting_bytes += charge_bytes(&frame);
+        inbox.frames.push_back((from, frame));
+        let is_worth_waking = inbox.waiting_bytes >= WAKE_BYTES;
         drop(inboxes);
-        if worth_waking {
+        if is_worth_waking {
             (self.wake)();
         }
-        Some(())
     }
 
-    fn is_complete(&self, stream: Stream, inbox: &Inbox) -> bool {
-        inbox.ended.len() == self.senders[usize::from(stream.hop)]
+    pub fn put_news(&self, stream: Stream, news: Received) {
+        self.inboxes.lock().entry(stream).or_default().news.push_back(news);
     }
 
     pub fn take(&self, stream: Stream) -> (Received, Option<Refund>) {
         let mut inboxes = self.inboxes.lock();
-        let inbox = inboxes.entry(stream).or_default();
-        match inbox.waiting.pop_front() {
-            Some((from, Received::Frame(frame))) => {
-                inbox.waiting_bytes -= charge_bytes(&frame);
-                let owed_bytes = inbox.owed_bytes.entry(from).or_default();
-                *owed_bytes += charge_bytes(&frame);
-                let is_due = *owed_bytes >= CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
-                (Received::Frame(frame), is_due.then(|| Refund { to: from, bytes: std::mem::take(owed_bytes) }))
-            }
-            Some((_, stage_summary)) => (stage_summary, None),
-            None if self.is_complete(stream, inbox) => {
-                inboxes.remove(&stream);
-                (Received::Done, None)
-            }
-            None => (Received::Pending, None),
+        let Some(inbox) = inboxes.get_mut(&stream) else { return (Received::Pending, None) };
+        if let Some((from, frame)) = inbox.frames.pop_front() {
+            inbox.waiting_bytes -= charge_bytes(&frame);
+            let owed_bytes = inbox.owed_bytes.entry(from).or_default();
+            *owed_bytes += charge_bytes(&frame);
+            let is_due = *owed_bytes >= CREDIT_BYTES / 2 && inbox.news.back() != Some(&Received::Done);
+            return (Received::Frame(frame), is_due.then(|| Refund { to: from, bytes: std::mem::take(owed_bytes) }));
         }
+        let news = inbox.news.pop_front().unwrap_or(Received::Pending);
+        if news == Received::Done {
+            inboxes.remove(&stream);
+        }
+        (news, None)
     }
 
     pub fn has_credit(&self, stream: Stream, to: WorkerId) -> bool {

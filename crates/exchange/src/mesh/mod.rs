@@ -1,6 +1,6 @@
 //! The links of one generation, which carry the workers' frames.
 //!
-//! Two nodes whose workers are neighbours share one connection, and workers of one node pass frames
+//! Two nodes that are neighbours share one connection, and workers of one node pass frames
 //! in memory. What one worker sends another arrives in order and once, or the mesh reports a broken
 //! link. It never mends one: a generation with a broken link is over. Those that work are kept for the next (`link`).
 //!
@@ -10,6 +10,7 @@
 mod channel;
 mod link;
 mod mailbox;
+mod packet;
 mod port;
 
 use std::collections::{BTreeSet, HashMap};
@@ -20,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use repr::{ArrangementId, Frame, Generation, Stream, Time, WorkerId};
+use repr::{Endings, Frame, Generation, Listener, Received, Stream, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -30,6 +31,7 @@ use self::channel::ChannelState;
 pub(crate) use self::link::Dialled;
 use self::link::{End, Kind, message};
 use self::mailbox::Mailbox;
+use self::packet::{FrameHead, Packer};
 pub use self::port::Port;
 use crate::connection::Connection;
 use crate::outbox::Outbox;
@@ -48,30 +50,12 @@ pub struct Mesh(Arc<Shared>);
 
 #[derive(Serialize, Deserialize)]
 enum Head {
-    Frame {
-        stream: Stream,
-        from: WorkerId,
-        to: WorkerId,
-        arrangement: ArrangementId,
-        part: u8,
-    },
-    /// For all of `from`'s neighbours on the receiving node. Its one part is the stage summary.
-    End {
-        stream: Stream,
-        from: WorkerId,
-    },
+    /// Its parts are the frames' chunks. If it `ends` the stream, the sending node's stage summaries follow them.
+    Packet { stream: Stream, frames: Vec<FrameHead>, ends: bool },
     /// `from` has taken `bytes` of what `to` sent it.
-    Credit {
-        stream: Stream,
-        from: WorkerId,
-        to: WorkerId,
-        bytes: usize,
-    },
+    Credit { stream: Stream, from: WorkerId, to: WorkerId, bytes: usize },
     /// For every worker. Each node passes it on to all its neighbours, the first time that it hears it.
-    Reopen {
-        from: WorkerId,
-        tick: Time,
-    },
+    Reopen { tick: Time },
 }
 
 struct Shared {
@@ -81,15 +65,14 @@ struct Shared {
     nodes: Vec<(Address, Range<u32>)>,
     me: usize,
     /// By member. Every neighbour has one from the start, which queues until it is connected.
-    links: HashMap<usize, Outbox>,
+    links: HashMap<usize, Packer>,
     /// The neighbours that are yet to connect to this node.
     awaited: Mutex<BTreeSet<usize>>,
     /// By local worker.
     mailboxes: Vec<Mailbox>,
-    /// The local workers to which a worker sends in a hop.
-    listeners: HashMap<(u8, WorkerId), Vec<usize>>,
-    /// How many local workers have finished each stream that some have not.
-    finished: Mutex<HashMap<Stream, usize>>,
+    /// The other nodes that send to this one, by hop. There are none in the first and the last.
+    senders: Vec<Vec<usize>>,
+    endings: Mutex<Endings>,
     /// The time of the latest tick that some worker is known to have reopened.
     last_reopened: AtomicU64,
     channel: ChannelState,
@@ -178,32 +161,33 @@ impl Shared {
             (member.address.clone(), workers - member.workers..workers)
         });
         let nodes: Vec<_> = numbered.collect();
-        assert_eq!(workers, shape.workers(), "a shape is for all the members' workers");
+        assert_eq!(nodes.len(), shape.nodes() as usize, "a shape is for all the members");
         let me = nodes.iter().position(|(address, _)| address == network.address()).expect("this node is a member");
-        let (mut mailboxes, mut listeners, mut neighbours) = (Vec::new(), HashMap::new(), BTreeSet::new());
-        for (local, worker) in nodes[me].1.clone().map(WorkerId).enumerate() {
-            let mut senders = Vec::new();
-            for hop in 0..shape.hops() {
-                let inward = shape.inward(hop, worker);
-                inward.iter().for_each(|&from| listeners.entry((hop, from)).or_insert_with(Vec::new).push(local));
-                senders.push(inward.len());
-                let outward = shape.outward(hop, worker).into_iter().map(|(_, to)| to);
-                neighbours.extend(outward.chain(inward).map(|other| node_of(&nodes, other)));
-            }
-            let wake = wake.clone();
-            mailboxes.push(Mailbox::new(senders, Box::new(move || wake(local))));
+        let (mut senders, mut neighbours) = (vec![Vec::new()], BTreeSet::new());
+        for hop in (0..shape.hops()).filter(|_| nodes.len() > 1) {
+            let inward = Vec::from_iter(shape.inward(hop, me as u32).into_iter().map(|from| from as usize));
+            neighbours.extend(shape.outward(hop, me as u32).into_iter().map(|(_, to)| to as usize));
+            neighbours.extend(&inward);
+            senders.push(inward);
         }
         neighbours.remove(&me);
+        let endings = Mutex::new(Endings::new(nodes[me].1.clone(), senders[1..].iter().map(Vec::len)));
+        senders.push(Vec::new());
+        let mailbox = |local| {
+            let wake = wake.clone();
+            Mailbox::new(Box::new(move || wake(local)))
+        };
+        let mailboxes = (0..nodes[me].1.len()).map(mailbox).collect();
         Self {
             network: network.clone(),
             generation,
             nodes,
             me,
-            links: neighbours.iter().map(|&node| (node, Outbox::new(network.counters()))).collect(),
+            links: neighbours.iter().map(|&node| (node, Packer::new(network.counters()))).collect(),
             awaited: Mutex::new(neighbours.range(..me).copied().collect()),
             mailboxes,
-            listeners,
-            finished: Mutex::default(),
+            senders,
+            endings,
             last_reopened: AtomicU64::new(Time::MIN.0),
             channel: ChannelState::new(),
             broken: watch::Sender::new(None),
@@ -221,7 +205,7 @@ impl Shared {
     }
 
     /// `None` unless the worker is on a neighbouring node.
-    fn link(&self, worker: WorkerId) -> Option<&Outbox> {
+    fn link(&self, worker: WorkerId) -> Option<&Packer> {
         self.links.get(&node_of(&self.nodes, worker))
     }
 
@@ -241,35 +225,68 @@ impl Shared {
         self.nodes.iter().position(|(member, _)| member == address)
     }
 
-    /// Hands a message to the local workers that it is for. `None` if it makes no sense here.
-    fn deliver(&self, head: Head, mut parts: Vec<Bytes>) -> Option<()> {
+    /// Takes a message from another node. `None` if it makes no sense here.
+    fn deliver(&self, node: usize, head: Head, parts: Vec<Bytes>) -> Option<()> {
+        let is_there = |worker: WorkerId| self.nodes[node].1.contains(&worker.0);
         match head {
-            Head::Frame { stream, from, to, arrangement, part } => {
-                let mut listeners = self.listeners.get(&(stream.hop, from))?.iter();
-                let &local = listeners.find(|&&local| self.local_workers().start + local as u32 == to.0)?;
-                self.mailboxes[local].put_frame(stream, from, Frame { arrangement, part, chunks: parts })?;
-            }
-            Head::End { stream, from } => {
-                let stage_summary = parts.pop()?;
-                for &local in self.listeners.get(&(stream.hop, from))? {
-                    self.mailboxes[local].put_end(stream, from, stage_summary.clone())?;
+            Head::Packet { stream, frames, ends } => {
+                let is_sender = self.senders.get(usize::from(stream.hop))?.contains(&node);
+                (is_sender && !self.endings.lock().has_ended(stream, node)).then_some(())?;
+                let mut parts = parts.into_iter();
+                for head in frames {
+                    is_there(head.from).then_some(())?;
+                    self.put_frame(stream, head.from, head.to, head.unpack(&mut parts)?)?;
+                }
+                if ends {
+                    self.note_ending(|endings, listener| endings.hear(stream, node, parts.as_slice(), listener));
                 }
             }
-            Head::Credit { stream, from, to, bytes } => self.mailbox(to)?.put_credit(stream, from, bytes),
-            Head::Reopen { tick, .. } => self.reopen(tick),
+            Head::Credit { stream, from, to, bytes } => {
+                self.mailbox(to).filter(|_| is_there(from))?.put_credit(stream, from, bytes)
+            }
+            Head::Reopen { tick } => self.reopen(tick),
         }
         Some(())
     }
 
+    /// `None` unless `to` is on this node.
+    fn put_frame(&self, stream: Stream, from: WorkerId, to: WorkerId, frame: Frame) -> Option<()> {
+        let mailbox = self.mailbox(to)?;
+        if !frame.is_final {
+            self.endings.lock().engage(stream, to);
+        }
+        mailbox.put_frame(stream, from, frame);
+        Some(())
+    }
+
+    /// Workers are told under the lock, so that no stage summary comes after the end, and are woken once it is free.
+    fn note_ending<T>(&self, note: impl FnOnce(&mut Endings, &mut LocalWorkers) -> T) -> T {
+        let mut workers = LocalWorkers { shared: self, to_wake: Vec::new() };
+        let outcome = note(&mut self.endings.lock(), &mut workers);
+        workers.to_wake.into_iter().for_each(Mailbox::wake);
+        outcome
+    }
+
     fn reopen(&self, tick: Time) {
         if self.last_reopened.fetch_max(tick.0, Ordering::SeqCst) < tick.0 {
-            let head = Head::Reopen { from: WorkerId(self.local_workers().start), tick };
-            for link in self.links.values() {
-                link.push(message(&head, Vec::new()));
-                link.flush();
-            }
+            self.links.values().for_each(|link| link.outbox.send(message(&Head::Reopen { tick }, Vec::new())));
             self.mailboxes.iter().for_each(Mailbox::wake);
         }
+    }
+}
+
+struct LocalWorkers<'a> {
+    shared: &'a Shared,
+    to_wake: Vec<&'a Mailbox>,
+}
+
+impl Listener for LocalWorkers<'_> {
+    fn tell(&mut self, worker: WorkerId, stream: Stream, news: Received) {
+        self.shared.mailbox(worker).expect("endings are of local workers").put_news(stream, news);
+    }
+
+    fn wake(&mut self, worker: WorkerId) {
+        self.to_wake.extend(self.shared.mailbox(worker));
     }
 }
 
@@ -280,14 +297,11 @@ impl End for Frames {
     type Head = Head;
 
     fn outbox(&self) -> &Outbox {
-        &self.0.links[&self.1]
+        &self.0.links[&self.1].outbox
     }
 
     async fn receive(&self, head: Head, parts: Vec<Bytes>) -> io::Result<()> {
-        let Self(shared, node) = self;
-        let (Head::Frame { from, .. } | Head::End { from, .. } | Head::Credit { from, .. } | Head::Reopen { from, .. }) =
-            head;
-        if node_of(&shared.nodes, from) != *node || shared.deliver(head, parts).is_none() {
+        if self.0.deliver(self.1, head, parts).is_none() {
             return Err(io::Error::other("the peer has another idea of the generation's members or streams"));
         }
         Ok(())

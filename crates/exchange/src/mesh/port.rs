@@ -1,11 +1,5 @@
 //! One worker's way into the mesh.
-//!
-//! Packets are costly, so a link is written only when it has a good amount queued, when a sender is
-//! out of credit, or when the node's last worker finishes a stream. A small stage thus costs one
-//! write a link, however many workers and views there are. Holding frames back can't deadlock: to
-//! finish a stream, a worker needs only credit and the streams before it, and those were written.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,66 +11,53 @@ use super::link::message;
 use super::mailbox::{Mailbox, Refund};
 use super::{Head, Shared, node_of};
 use crate::Shape;
-use crate::outbox::{Counters, Outbox};
 
-const WRITE_BYTES: usize = 256 << 10;
+/// A frame costs both its ends about 25 µs, and merging an update once more 12 to 25 ns.
+const WORTHWHILE_UPDATES: u64 = 2048;
 
 /// A worker's [`Exchange`] for one generation.
 pub struct Port {
     shared: Arc<Shared>,
-    counters: Arc<Counters>,
     me: WorkerId,
-    hops: Vec<Hop>,
-}
-
-struct Hop {
-    outward: Vec<(Range<u32>, WorkerId)>,
-    /// The other nodes that those workers are on.
-    nodes: BTreeSet<usize>,
+    /// For each hop between nodes and each range of destination nodes, in order, the node that their data goes to.
+    outward: Vec<Vec<(Range<u32>, u32)>>,
 }
 
 impl Port {
     pub(super) fn new(shared: Arc<Shared>, shape: &Shape, me: WorkerId) -> Self {
-        let hops = (0..shape.hops()).map(|hop| {
-            let outward = shape.outward(hop, me);
-            let nodes = outward.iter().map(|&(_, to)| node_of(&shared.nodes, to)).filter(|&node| node != shared.me);
-            Hop { nodes: nodes.collect(), outward }
-        });
-        Self { hops: hops.collect(), counters: shared.network.counters(), shared, me }
+        let hops = (0..shape.hops()).filter(|_| shape.nodes() > 1);
+        Self { outward: hops.map(|hop| shape.outward(hop, shared.me as u32)).collect(), shared, me }
     }
 
     fn mailbox(&self) -> &Mailbox {
         self.shared.mailbox(self.me).expect("a port is for a local worker")
     }
 
-    /// Queues a message for a worker on another node and returns its link, or delivers it to one on this.
-    fn pass(&self, to: WorkerId, head: Head, parts: Vec<Bytes>) -> Option<&Outbox> {
-        let link = self.shared.link(to);
-        match link {
-            Some(link) => link.push(message(&head, parts)),
-            None => self.shared.deliver(head, parts).expect("a worker sends only to its neighbours"),
-        }
-        link
-    }
-
-    /// Counts this worker out of `stream`, and says whether it was the node's last.
-    fn is_last_to_finish(&self, stream: Stream) -> bool {
-        let mut finished = self.shared.finished.lock();
-        let count = finished.entry(stream).or_default();
-        *count += 1;
-        *count == self.shared.mailboxes.len() && finished.remove(&stream).is_some()
+    /// Empty for the first hop and the last.
+    fn outward(&self, hop: u8) -> &[(Range<u32>, u32)] {
+        hop.checked_sub(1).and_then(|hop| self.outward.get(usize::from(hop))).map_or(&[], Vec::as_slice)
     }
 }
 
 impl Exchange for Port {
-    fn hops(&self) -> u8 {
-        self.hops.len() as u8
+    fn hops_between_nodes(&self) -> u8 {
+        self.outward.len() as u8
+    }
+
+    fn node(&self, worker: WorkerId) -> Range<u32> {
+        self.shared.nodes[node_of(&self.shared.nodes, worker)].1.clone()
     }
 
     fn next(&self, hop: u8, destination: WorkerId) -> WorkerId {
-        let outward = &self.hops[usize::from(hop)].outward;
+        let (outward, node) = (self.outward(hop), node_of(&self.shared.nodes, destination) as u32);
         // A destination outside the group never comes this way. It gets the nearest part, so as to cut no batch.
-        outward[outward.partition_point(|(part, _)| part.end <= destination.0).min(outward.len() - 1)].1
+        let (_, next) = outward[outward.partition_point(|(part, _)| part.end <= node).min(outward.len() - 1)];
+        let workers = &self.shared.nodes[next as usize].1;
+        WorkerId(workers.start + (self.me.0 - self.shared.local_workers().start) % workers.len() as u32)
+    }
+
+    fn worthwhile_updates(&self) -> usize {
+        host::scaled(WORTHWHILE_UPDATES) as usize
     }
 
     fn has_credit(&mut self, stream: Stream, to: WorkerId) -> bool {
@@ -89,36 +70,36 @@ impl Exchange for Port {
 
     fn send(&mut self, stream: Stream, to: WorkerId, frame: Frame) {
         self.mailbox().spend(stream, to, &frame);
-        let bytes = frame.size_bytes() as u64;
-        let Frame { arrangement, part, chunks } = frame;
-        if let Some(link) = self.pass(to, Head::Frame { stream, from: self.me, to, arrangement, part }, chunks) {
-            self.counters.frames.fetch_add(1, Ordering::Relaxed);
-            self.counters.frame_bytes.fetch_add(bytes, Ordering::Relaxed);
-            if link.queued_bytes() >= WRITE_BYTES {
-                link.flush();
-            }
+        match self.shared.link(to) {
+            Some(link) => link.add(stream, self.me, to, frame),
+            None => self.shared.put_frame(stream, self.me, to, frame).expect("a worker sends only to its neighbours"),
         }
     }
 
-    fn finish(&mut self, stream: Stream, stage_summary: Bytes) {
+    fn finish(&mut self, stream: Stream, stage_summary: Bytes, goes_on: bool) {
         self.mailbox().finish_sending(stream);
-        let end = || Head::End { stream, from: self.me };
-        for node in &self.hops[usize::from(stream.hop)].nodes {
-            self.shared.links[node].push(message(&end(), vec![stage_summary.clone()]));
-        }
-        // There need be no neighbour on this node.
-        let _ = self.shared.deliver(end(), vec![stage_summary]);
-        if self.is_last_to_finish(stream) {
-            self.shared.links.values().for_each(Outbox::flush);
+        let summaries = self.shared.note_ending(|endings, listener| {
+            if goes_on {
+                endings.engage(stream, self.me);
+            }
+            endings.finish(stream, self.me, stage_summary, listener)
+        });
+        if let Some(summaries) = summaries {
+            let links = self.outward(stream.hop).iter().filter_map(|(_, to)| self.shared.links.get(&(*to as usize)));
+            links.for_each(|link| link.end(stream, &summaries));
         }
     }
 
     fn receive(&mut self, stream: Stream) -> Received {
         let (received, refund) = self.mailbox().take(stream);
-        if let Some(Refund { to, bytes }) = refund
-            && let Some(link) = self.pass(to, Head::Credit { stream, from: self.me, to, bytes }, Vec::new())
-        {
-            link.flush();
+        if let Some(Refund { to, bytes }) = refund {
+            match (self.shared.mailbox(to), self.shared.link(to)) {
+                (Some(sender), _) => sender.put_credit(stream, self.me, bytes),
+                (None, link) => {
+                    let credit = message(&Head::Credit { stream, from: self.me, to, bytes }, Vec::new());
+                    link.expect("a frame came by it").outbox.send(credit);
+                }
+            }
         }
         received
     }

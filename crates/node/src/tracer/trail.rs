@@ -4,6 +4,7 @@
 //! stage summary. If it then had to wait for them, it goes on from the path of the one that finished last.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -152,8 +153,9 @@ impl State {
     /// Notes that every neighbour has finished a hop of the tick that the worker is at.
     fn unblock(&mut self) {
         let heard = std::mem::take(&mut self.last_heard);
-        let Some(blocked) = self.blocked.take() else { return };
+        // It hears from nobody in a hop that it sleeps through.
         let Ok((from, mut path)) = postcard::from_bytes::<(u32, CriticalPath)>(&heard) else { return };
+        let Some(blocked) = self.blocked.take() else { return };
         let arrived = blocked.at + (self.idle - blocked.idle);
         self.tracer.extend(self.ticks[0].time, &mut path, arrived, Wait::link(Some(from), Some(self.me)));
         self.ticks[0].path = path;
@@ -180,8 +182,16 @@ fn split_off_path(stage_summary: &mut Bytes) -> Option<Bytes> {
 }
 
 impl<E: Exchange> Exchange for TracedExchange<E> {
-    fn hops(&self) -> u8 {
-        self.exchange.hops()
+    fn hops_between_nodes(&self) -> u8 {
+        self.exchange.hops_between_nodes()
+    }
+
+    fn node(&self, worker: WorkerId) -> Range<u32> {
+        self.exchange.node(worker)
+    }
+
+    fn worthwhile_updates(&self) -> usize {
+        self.exchange.worthwhile_updates()
     }
 
     fn next(&self, hop: u8, destination: WorkerId) -> WorkerId {
@@ -200,13 +210,13 @@ impl<E: Exchange> Exchange for TracedExchange<E> {
         self.exchange.send(stream, to, frame);
     }
 
-    fn finish(&mut self, stream: Stream, mut stage_summary: Bytes) {
+    fn finish(&mut self, stream: Stream, mut stage_summary: Bytes, goes_on: bool) {
         if let RoundId::Tick(time) = stream.round {
             let mut state = self.trail.0.lock();
-            state.blocked = None;
+            (state.blocked, state.last_heard) = (None, Bytes::new());
             stage_summary = with_path(&stage_summary, state.me, state.catch_up(time));
         }
-        self.exchange.finish(stream, stage_summary);
+        self.exchange.finish(stream, stage_summary, goes_on);
     }
 
     fn receive(&mut self, stream: Stream) -> Received {
