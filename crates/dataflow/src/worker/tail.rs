@@ -21,13 +21,16 @@ use crate::part::Part;
 
 /// The tail of one shard. Its clones share their chunks.
 #[derive(Clone, Default)]
-pub struct Tail(BTreeMap<ArrangementId, VecDeque<TailSegment>>);
+pub struct Tail {
+    views: BTreeMap<ArrangementId, VecDeque<TailSegment>>,
+    size_bytes: usize,
+}
 
 /// How far a replica has each view of a shard, in its snapshots and its tail.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TailEnds(BTreeMap<ArrangementId, ViewEnd>);
 
-/// What an owner sends to a replica that has told its [`TailEnds`].
+/// What an owner sends to a replica whose [`TailEnds`] it knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TailExtension(BTreeMap<ArrangementId, TailSegment>);
 
@@ -122,6 +125,18 @@ impl TailSegment {
     }
 }
 
+impl TailEnds {
+    /// Moves them to where `extension` takes a tail that ends so.
+    pub fn advance(&mut self, extension: &TailExtension) {
+        self.0.extend(extension.0.iter().map(|(id, segment)| (*id, segment.end.clone())));
+    }
+
+    /// Tells them from others, in a few bytes.
+    pub fn fingerprint(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(self).expect("ends are plain data"))
+    }
+}
+
 impl TailExtension {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -159,38 +174,40 @@ impl Image {
 
 impl Tail {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.views.is_empty()
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.0.values().flatten().map(TailSegment::size_bytes).sum()
+        self.size_bytes
     }
 
     /// Keeps only what leads on from `saved`, the views in the shard's last snapshot, and says where that ends.
     pub fn trim(&mut self, saved: &SavedViews) -> TailEnds {
-        let mut untrimmed = std::mem::take(&mut self.0);
-        let mut ends = TailEnds::default();
-        for view in &saved.0 {
-            let Some(mut end) = ViewEnd::of(view) else { continue };
-            let mut segments = untrimmed.remove(&view.id).unwrap_or_default();
-            while segments.pop_front_if(|first| first.end.time() <= end.time()).is_some() {}
-            if segments.front().is_some_and(|first| first.follows(&end)) {
-                end = segments[segments.len() - 1].end.clone();
-                self.0.insert(view.id, segments);
+        let mut ends = TailEnds(saved.0.iter().filter_map(|view| Some((view.id, ViewEnd::of(view)?))).collect());
+        self.views.retain(|id, segments| {
+            let end = ends.0.get_mut(id);
+            let saved_time = end.as_ref().map_or(Time::MAX, |end| end.time());
+            while let Some(first) = segments.pop_front_if(|first| first.end.time() <= saved_time) {
+                self.size_bytes -= first.size_bytes();
             }
-            ends.0.insert(view.id, end);
-        }
+            let end = end.filter(|end| segments.front().is_some_and(|first| first.follows(end)));
+            let leads_on = end.map(|end| end.clone_from(&segments[segments.len() - 1].end)).is_some();
+            if !leads_on {
+                self.size_bytes -= segments.iter().map(TailSegment::size_bytes).sum::<usize>();
+            }
+            leads_on
+        });
+        debug_assert_eq!(self.size_bytes, self.views.values().flatten().map(TailSegment::size_bytes).sum::<usize>());
         ends
     }
 
-    /// Adds as much of `extension` as leads on from `saved` and itself. So extensions may be lost, repeated or late.
-    pub fn extend(&mut self, saved: &SavedViews, extension: TailExtension) {
-        let TailEnds(ends) = self.trim(saved);
+    /// Adds as much of `extension` as leads on from `saved` and itself, and says where it then ends. So extensions may be
+    /// lost, repeated or late.
+    pub fn extend(&mut self, saved: &SavedViews, extension: TailExtension) -> TailEnds {
+        let mut ends = self.trim(saved);
         for (id, mut segment) in extension.0 {
-            if !ends.get(&id).is_some_and(|end| segment.follows(end)) {
-                continue;
-            }
-            let segments = self.0.entry(id).or_default();
+            let Some(end) = ends.0.get_mut(&id).filter(|end| segment.follows(end)) else { continue };
+            let segments = self.views.entry(id).or_default();
             // A view that does not change keeps two segments. Only the first's `since` is early enough to follow the snapshot.
             if segments.len() > 1
                 && let Some(empty) = segments.pop_back_if(|last| last.is_empty())
@@ -198,15 +215,18 @@ impl Tail {
                 segment.after = segment.after.min(empty.after);
                 segment.end.since = segment.end.since.max(empty.end.since);
             }
+            end.clone_from(&segment.end);
+            self.size_bytes += segment.size_bytes();
             segments.push_back(segment);
         }
+        ends
     }
 
     /// What it adds to a `saved` view, whose spines have `schemas`, without passing `start`.
     pub(super) fn after(&self, saved: &SavedView, schemas: &[Schema], start: Time) -> Option<ViewTail> {
         let mut tail = ViewTail { end: ViewEnd::of(saved)?, batches: Vec::new() };
         let saved_time = tail.end.time();
-        for segment in self.0.get(&saved.id)?.iter().filter(|segment| segment.end.time() > saved_time) {
+        for segment in self.views.get(&saved.id)?.iter().filter(|segment| segment.end.time() > saved_time) {
             if segment.end.time() > start || !segment.follows(&tail.end) {
                 break;
             }

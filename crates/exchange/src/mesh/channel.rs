@@ -54,16 +54,20 @@ pub struct Channel(pub(super) Arc<Shared>);
 impl Channel {
     /// Sends at once, without blocking. A caller with no bound of its own waits for [`Channel::room`] first.
     pub fn send(&self, to: usize, parts: Vec<Bytes>) {
+        self.send_all(to, [parts]);
+    }
+
+    /// Sends several channel messages in one write.
+    pub fn send_all(&self, to: usize, channel_messages: impl IntoIterator<Item = Vec<Bytes>>) {
         let channel = &self.0.channel;
         if to == self.0.me {
-            _ = channel.arrivals.send(ChannelMessage {
-                from: to,
-                parts,
-                _slot: channel.own_slots.clone().try_acquire_owned().ok(),
-            });
+            for parts in channel_messages {
+                let _slot = channel.own_slots.clone().try_acquire_owned().ok();
+                _ = channel.arrivals.send(ChannelMessage { from: to, parts, _slot });
+            }
         } else {
             let outbox = self.outbox(to);
-            outbox.push_all(messages(parts));
+            outbox.push_all(Vec::from_iter(channel_messages.into_iter().flat_map(messages)));
             outbox.flush();
         }
     }

@@ -1,17 +1,19 @@
-//! Keeps each replica's views within about half a second of their owner's, so that a takeover has little to compute.
+//! Keeps each replica's views within about a second of their owner's, so that a takeover has little to compute.
 //!
-//! An owner asks its replicas where their [`Tail`]s end, and sends them the rest. Only the replica remembers anything, so one
-//! procedure serves a routine round, a lost message, a new replica and a new owner. Tails are a cache in memory: nothing is
-//! synced, no tick waits for them, and they are the first thing that a node short of memory lets go.
+//! An owner sends its replicas what their [`Tail`]s lack, just behind a tick's batches and in the same write. It says
+//! where it takes them to end after that, and a replica answers only if they don't. So one procedure serves a lost
+//! message, a new replica, a new view and a new owner, and a routine round costs no packet of its own. Tails are a cache in
+//! memory: nothing is synced, no tick waits for them, and they are the first thing that a node short of memory lets go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use control::{NodeId, Owner};
+use bytes::Bytes;
+use control::Owner;
 use dataflow::{Image, SavedViews, Tail, TailEnds, TailExtension};
-use exchange::Call;
+use exchange::{Address, Call};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use repr::{HashRange, Time};
@@ -24,14 +26,14 @@ use crate::memory::Mark;
 use crate::read::ticks;
 use crate::system::thread_cpu_time;
 
-const ENDS: Call<Vec<HashRange>, Vec<TailEnds>> = Call::bulk("node.tail-ends");
-const EXTEND: Call<TailDelivery, ()> = Call::bulk("node.extend-tails");
+/// Tells an owner where tails really end.
+const ENDS: Call<Vec<(HashRange, TailEnds)>, ()> = Call::bulk("node.tail-ends");
 
 /// In the ticks' time.
 const PERIOD_MS: u64 = 500;
 /// Owners trim the tails that they extend. The rest are looked at once in so many periods.
 const PERIODS_PER_TRIM: u64 = 10;
-/// A replica that does not answer holds up the others' tails for this long.
+/// An owner that does not answer holds up the others' tails for this long.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Making a worker's tails may take this share of a core. Past that they come less often.
 const MAX_CPU_PERCENT: u32 = 2;
@@ -47,17 +49,22 @@ const MEMORY_BYTES_PER_SENT_BYTE: usize = 64;
 /// The share of a node's memory that tails may take. Checkpoints trim them long before that, unless they are held up.
 const MAX_MEMORY_PERCENT: u64 = 10;
 
-/// The tails of the shards of which this node is a replica.
 #[derive(Default)]
 pub(super) struct Tails {
+    /// Those of the shards of which this node is a replica.
     by_shard: Mutex<BTreeMap<HashRange, Tail>>,
-    /// As of their last change, so that it can be read without a wait.
+    /// Their sum, which can be read without a wait. It changes only under their lock.
     size_bytes: AtomicU64,
+    /// Where those of this node's own shards end on each replica, as far as it knows.
+    known_ends: Mutex<BTreeMap<(Address, HashRange), TailEnds>>,
+    /// At most one [`TailDelivery`] for each replica and worker, until the next tick takes it along.
+    unsent: Mutex<BTreeMap<(Address, usize), Bytes>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct TailDelivery {
-    shards: Vec<(HashRange, TailExtension)>,
+    /// Each with the fingerprint of the ends that it is meant to leave.
+    shards: Vec<(HashRange, TailExtension, u64)>,
 }
 
 /// Decides at which ticks one worker's tails are sent.
@@ -98,10 +105,10 @@ impl Tails {
         self.by_shard.lock().get(&range).cloned().unwrap_or_default()
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut BTreeMap<HashRange, Tail>) -> T) -> T {
-        let mut tails = self.by_shard.lock();
-        let outcome = change(&mut tails);
-        self.size_bytes.store(tails.values().map(Tail::size_bytes).sum::<usize>() as u64, Relaxed);
+    fn change<T>(&self, tail: &mut Tail, change: impl FnOnce(&mut Tail) -> T) -> T {
+        let before = tail.size_bytes() as u64;
+        let outcome = change(tail);
+        self.size_bytes.store(self.size_bytes.load(Relaxed) - before + tail.size_bytes() as u64, Relaxed);
         outcome
     }
 }
@@ -111,18 +118,28 @@ impl Replication {
     pub fn tail_bytes(&self) -> u64 {
         self.tails.size_bytes.load(Relaxed)
     }
+
+    /// What is waiting for [`Replication::extend_tails`] on `replica`.
+    pub fn take_unsent_tails(&self, replica: &Address) -> Vec<Bytes> {
+        let waiting = (replica.clone(), 0)..(replica.clone(), usize::MAX);
+        self.tails.unsent.lock().extract_if(waiting, |_, _| true).map(|(_, delivery)| delivery).collect()
+    }
+
+    /// Adds what `owner` has sent, and tells it of the tails that then end elsewhere than it meant.
+    pub async fn extend_tails(self: &Arc<Self>, owner: &Address, deliveries: Vec<Bytes>) {
+        let replica = self.clone();
+        let surprises = blocking(move || extend(&replica, &deliveries)).await;
+        if !surprises.is_empty() {
+            _ = self.network.call(owner, ENDS, &surprises, TIMEOUT).await;
+        }
+    }
 }
 
 pub fn serve(core: &Arc<Replication>) {
-    let replica = core.clone();
-    core.network.serve(ENDS, move |_, ranges| {
-        let replica = replica.clone();
-        blocking(move || ends(&replica, ranges))
-    });
-    let replica = core.clone();
-    core.network.serve(EXTEND, move |_, delivery| {
-        let replica = replica.clone();
-        blocking(move || extend(&replica, delivery))
+    let owner = core.clone();
+    core.network.serve(ENDS, move |replica, ends| {
+        owner.tails.known_ends.lock().extend(ends.into_iter().map(|(range, ends)| ((replica.clone(), range), ends)));
+        async {}
     });
     tokio::spawn(keep_trimmed(core.clone()));
 }
@@ -135,26 +152,25 @@ fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
         .unwrap_or_default()
 }
 
-/// A node that has no room for more gives none, and is then sent nothing.
-fn ends(core: &Replication, ranges: Vec<HashRange>) -> Vec<TailEnds> {
+/// A node that has no room for more says that its tails end nowhere, and is then sent no rows.
+fn extend(core: &Replication, deliveries: &[Bytes]) -> Vec<(HashRange, TailEnds)> {
     let max_bytes = core.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT;
-    if core.memory.is_past(Mark::GiveBack) || core.tail_bytes() > max_bytes {
-        return Vec::new();
-    }
-    core.tails.change(|tails| {
-        ranges.into_iter().map(|range| tails.entry(range).or_default().trim(&saved_views(core, range))).collect()
-    })
-}
-
-fn extend(core: &Replication, TailDelivery { shards }: TailDelivery) {
-    core.tails.change(|tails| {
-        for (range, extension) in shards {
-            tails.entry(range).or_default().extend(&saved_views(core, range), extension);
+    let has_room = !core.memory.is_past(Mark::GiveBack) && core.tail_bytes() <= max_bytes;
+    let deliveries = deliveries.iter().filter_map(|delivery| postcard::from_bytes::<TailDelivery>(delivery).ok());
+    let extend = |(range, extension, meant)| {
+        let mut ends = TailEnds::default();
+        if has_room {
+            let saved = saved_views(core, range);
+            ends = core
+                .tails
+                .change(core.tails.by_shard.lock().entry(range).or_default(), |it| it.extend(&saved, extension));
         }
-    });
+        (ends.fingerprint() != meant).then_some((range, ends))
+    };
+    deliveries.flat_map(|delivery| delivery.shards).filter_map(extend).collect()
 }
 
-/// Runs for as long as the node. It frees what no owner asks about any more, and everything if memory is short.
+/// Runs for as long as the node. It frees what no owner extends any more, and everything if memory is short.
 async fn keep_trimmed(core: Arc<Replication>) {
     for period in 0_u64.. {
         host::next_beat(Duration::from_millis(PERIOD_MS)).await;
@@ -164,11 +180,11 @@ async fn keep_trimmed(core: Arc<Replication>) {
         }
         let core = core.clone();
         blocking(move || {
-            let is_kept = |range: &HashRange, tail: &mut Tail| {
-                tail.trim(&saved_views(&core, *range));
+            core.tails.by_shard.lock().retain(|range, tail| {
+                let saved = if is_short { SavedViews::default() } else { saved_views(&core, *range) };
+                core.tails.change(tail, |tail| tail.trim(&saved));
                 !tail.is_empty()
-            };
-            core.tails.change(|tails| if is_short { tails.clear() } else { tails.retain(is_kept) });
+            });
         })
         .await;
     }
@@ -176,10 +192,17 @@ async fn keep_trimmed(core: Arc<Replication>) {
 
 /// Extends the tails of this node's shards on their other replicas, until it is dropped at the generation's end.
 pub async fn send_tails(core: Arc<Replication>, local_topology: LocalTopology) {
+    let LocalTopology { topology, me, .. } = &local_topology;
+    let owned = topology.shards.iter().filter(|shard| shard.owner.node == *me);
+    let replicas =
+        owned.flat_map(|shard| shard.copies.iter().map(|it| (&topology.member(it.node).address, shard.range)));
+    let replicas = BTreeSet::from_iter(replicas);
+    core.tails.known_ends.lock().retain(|(replica, range), _| replicas.contains(&(replica, *range)));
+    core.tails.unsent.lock().retain(|(replica, _), _| replicas.iter().any(|(address, _)| *address == replica));
     join_all((0..core.workers.count()).map(|worker| keep_sending(&core, &local_topology, worker))).await;
 }
 
-async fn keep_sending(core: &Replication, local_topology: &LocalTopology, worker: usize) {
+async fn keep_sending(core: &Arc<Replication>, local_topology: &LocalTopology, worker: usize) {
     let appended_bytes = || core.workers.ask(worker, |worker_state| worker_state.worker.appended_view_bytes());
     let mut schedule = TailSchedule::new(local_topology.topology.start, appended_bytes().await);
     loop {
@@ -193,7 +216,7 @@ async fn keep_sending(core: &Replication, local_topology: &LocalTopology, worker
 
 /// Takes the tails of one worker's shards up to the committed time `through`. Returns the CPU time that making them took.
 async fn send_owned(
-    core: &Replication,
+    core: &Arc<Replication>,
     LocalTopology { topology, me, .. }: &LocalTopology,
     worker: usize,
     saved: Time,
@@ -203,12 +226,12 @@ async fn send_owned(
         return Duration::ZERO;
     }
     let owner = Owner { node: *me, worker: worker as u32 };
-    let mut replicas = BTreeMap::<NodeId, Vec<HashRange>>::new();
+    let mut replicas = Vec::new();
     for shard in topology.shards.iter().filter(|shard| shard.owner == owner) {
-        for replica in shard.copies.iter().filter(|replica| replica.node != *me) {
-            replicas.entry(replica.node).or_default().push(shard.range);
-        }
+        let others = shard.copies.iter().filter(|replica| replica.node != *me);
+        replicas.extend(others.map(|replica| (topology.member(replica.node).address.clone(), shard.range)));
     }
+    replicas.retain(|(replica, _)| !core.tails.unsent.lock().contains_key(&(replica.clone(), worker)));
     if replicas.is_empty() {
         return Duration::ZERO;
     }
@@ -216,39 +239,41 @@ async fn send_owned(
     let has_changed = |image: &Image| image.changed(HashRange::ALL, saved).any(|id| id != ticks::TABLE);
     let Some(image) = image.filter(has_changed) else { return Duration::ZERO };
 
-    let ask = |(&node, ranges)| core.network.call(&topology.member(node).address, ENDS, ranges, TIMEOUT);
-    let answers = join_all(replicas.iter().map(ask)).await;
-    let mut wanted = BTreeMap::<_, Vec<NodeId>>::new();
-    for ((node, ranges), ends) in replicas.into_iter().zip(answers) {
-        for shard in ranges.into_iter().zip(ends.unwrap_or_default()) {
-            wanted.entry(shard).or_default().push(node);
-        }
-    }
     let node_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE;
-    let max_bytes = MAX_ROUND_BYTES.min(node_bytes / core.workers.count());
-    let (deliveries, cpu) = blocking(move || {
+    let (max_bytes, core) = (MAX_ROUND_BYTES.min(node_bytes / core.workers.count()), core.clone());
+    blocking(move || {
         let before = thread_cpu_time();
-        (deliveries(&image, wanted, max_bytes), thread_cpu_time().saturating_sub(before))
+        for (replica, delivery) in deliveries(&core.tails, &image, replicas, max_bytes) {
+            let delivery = postcard::to_stdvec(&delivery).expect("tails are plain data");
+            core.tails.unsent.lock().insert((replica, worker), delivery.into());
+        }
+        thread_cpu_time().saturating_sub(before)
     })
-    .await;
-    let deliver = |(node, delivery)| core.network.call(&topology.member(node).address, EXTEND, &delivery, TIMEOUT);
-    join_all(deliveries.into_iter().map(deliver)).await;
-    cpu
+    .await
 }
 
 /// Replicas whose tails of a shard end alike, as they usually do, share one extension.
 fn deliveries(
+    tails: &Tails,
     image: &Image,
-    wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>>,
+    replicas: Vec<(Address, HashRange)>,
     mut spare_bytes: usize,
-) -> BTreeMap<NodeId, TailDelivery> {
-    let mut deliveries = BTreeMap::new();
-    for ((range, ends), nodes) in wanted.into_iter().filter(|((range, _), _)| image.covers(*range)) {
+) -> BTreeMap<Address, TailDelivery> {
+    let mut alike = BTreeMap::<_, Vec<Address>>::new();
+    for key in replicas.into_iter().filter(|(_, range)| image.covers(*range)) {
+        let ends = tails.known_ends.lock().remove(&key).unwrap_or_default();
+        alike.entry((key.1, ends)).or_default().push(key.0);
+    }
+    let mut deliveries = BTreeMap::<_, TailDelivery>::new();
+    for ((range, mut ends), replicas) in alike {
         let extension = image.extend_tail(range, &ends, spare_bytes);
         spare_bytes -= extension.size_bytes();
-        for node in nodes.into_iter().filter(|_| !extension.is_empty()) {
-            let delivery = deliveries.entry(node).or_insert(TailDelivery { shards: Vec::new() });
-            delivery.shards.push((range, extension.clone()));
+        ends.advance(&extension);
+        let meant = ends.fingerprint();
+        for replica in replicas {
+            // What the replica has said meanwhile comes first.
+            tails.known_ends.lock().entry((replica.clone(), range)).or_insert_with(|| ends.clone());
+            deliveries.entry(replica).or_default().shards.push((range, extension.clone(), meant));
         }
     }
     deliveries

@@ -3,6 +3,8 @@
 //! In every tick a node sends exactly one channel message to each node that copies any of its shards, itself included, and
 //! gets exactly one from each node whose shards it copies. So it knows when it has all of the tick, and appends that
 //! as one record, with one sync. It does so even if the tick is empty: a log without a gap is what makes a copy whole.
+//!
+//! Tails follow in the same write, as a channel message whose first part is empty. No tick waits for them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use exchange::{Cause, Channel, CriticalPath, Wait};
 use repr::{HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 use store::{Part, TickRecord};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use trace::Batch;
 
@@ -30,6 +32,9 @@ const PACKET_BYTES: usize = 64 << 20;
 
 /// To cut batches of this size takes under a millisecond, and is not worth waking another thread.
 const MAX_BRIEF_BYTES: usize = 256 << 10;
+
+/// Twice what the eight neighbours of a node send in a round. Any more are dropped, and are sent again.
+const MAX_WAITING_TAILS: usize = 16;
 
 /// One generation's saving. Its queues hold only ticks that are open.
 pub struct Saver {
@@ -47,16 +52,20 @@ impl Saver {
     ) -> Self {
         let ((to_send, unsent), (to_log, unlogged)) = (unbounded_channel(), unbounded_channel());
         tasks.spawn(send_channel_messages(
+            parts.replication.clone(),
             local_topology.clone(),
             channel.clone(),
             parts.workers.tracer.clone(),
             unsent,
         ));
+        let ((to_copy, packets), (to_extend, tails)) = (unbounded_channel(), mpsc::channel(MAX_WAITING_TAILS));
+        tasks.spawn(sort_arrivals(channel, to_copy, to_extend));
+        tasks.spawn(extend_tails(parts.replication.clone(), local_topology.clone(), tails));
         let (replication, local_topology, reports) =
             (parts.replication.clone(), local_topology.clone(), reports.clone());
         let tracer = parts.workers.tracer.clone();
         tasks.spawn(async move {
-            if let Err(reason) = log_ticks(&replication, &local_topology, &channel, &tracer, unlogged, &reports).await {
+            if let Err(reason) = log_ticks(&replication, &local_topology, packets, &tracer, unlogged, &reports).await {
                 _ = reports.send((local_topology.topology.generation, Report::Trouble(Trouble::Unfit { reason })));
             }
         });
@@ -71,6 +80,7 @@ impl Saver {
 }
 
 async fn send_channel_messages(
+    replication: Arc<Replication>,
     local_topology: LocalTopology,
     channel: Channel,
     tracer: Arc<Tracer>,
@@ -89,11 +99,36 @@ async fn send_channel_messages(
         let mut path = tracer.tables(time);
         tracer.extend(time, &mut path, Instant::now(), Wait::at(local_topology.me.0, Cause::Core));
         for (node, parts) in channel_messages {
-            for (packet, _) in pages(fold(time, parts, path.clone()), PACKET_BYTES) {
+            let mut tails = replication.take_unsent_tails(&local_topology.topology.members[node].address);
+            for (packet, is_last) in pages(fold(time, parts, path.clone()), PACKET_BYTES) {
+                let tails =
+                    (is_last && !tails.is_empty()).then(|| [vec![Bytes::new()], std::mem::take(&mut tails)].concat());
                 channel.room(node).await;
-                channel.send(node, packet);
+                channel.send_all(node, [packet].into_iter().chain(tails));
             }
         }
+    }
+}
+
+/// A channel message, with its sender.
+type Arrival = (usize, Vec<Bytes>);
+
+async fn sort_arrivals(channel: Channel, to_copy: UnboundedSender<Arrival>, to_extend: mpsc::Sender<Arrival>) {
+    while let Some((sender, parts)) = channel.receive().await {
+        match parts.split_first() {
+            Some((mark, tails)) if mark.is_empty() => _ = to_extend.try_send((sender, tails.to_vec())),
+            _ => _ = to_copy.send((sender, parts)),
+        }
+    }
+}
+
+async fn extend_tails(
+    replication: Arc<Replication>,
+    local_topology: LocalTopology,
+    mut tails: mpsc::Receiver<Arrival>,
+) {
+    while let Some((owner, deliveries)) = tails.recv().await {
+        replication.extend_tails(&local_topology.topology.members[owner].address, deliveries).await;
     }
 }
 
@@ -112,7 +147,7 @@ fn address(owned: &[(HashRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> BT
 async fn log_ticks(
     replication: &Arc<Replication>,
     local_topology: &LocalTopology,
-    channel: &Channel,
+    mut packets: UnboundedReceiver<Arrival>,
     tracer: &Tracer,
     mut ticks: UnboundedReceiver<(Time, Time)>,
     reports: &Reports,
@@ -133,7 +168,7 @@ async fn log_ticks(
                     paths.insert(*owner, path);
                     break parts;
                 }
-                let Some((sender, packet)) = channel.receive().await else { return Ok(()) };
+                let Some((sender, packet)) = packets.recv().await else { return Ok(()) };
                 early.entry(sender).or_default().extend(packet);
                 last_sender = sender;
             });
