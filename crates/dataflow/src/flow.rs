@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::Column;
@@ -18,6 +18,8 @@ use crate::plan::{Plan, PlanError, Top};
 
 /// A step, or a leaf, takes about as much as so many of its columns.
 const STEP_WEIGHT: usize = 8;
+/// Each is compared with every row, and has slices of its own.
+const MAX_DEMANDED_VALUES: usize = 16;
 
 /// A deterministic expression over a flow's columns, which it names by position.
 pub type Expression = Arc<dyn PhysicalExpr>;
@@ -31,6 +33,16 @@ pub struct Flow {
     /// How many paths lead here from a leaf. A flow that is used twice has each of its paths twice.
     branches: usize,
     weight: usize,
+    demands: Vec<Demand>,
+}
+
+/// See [`Flow::demanding`].
+#[derive(Clone, Debug)]
+pub(crate) struct Demand {
+    pub column: usize,
+    pub values: ArrayRef,
+    /// Those of the values, each once.
+    pub hashes: BTreeSet<u64>,
 }
 
 /// The last step of a [`Flow`].
@@ -85,7 +97,26 @@ impl Flow {
         let branches = sum(|input| input.branches).max(1);
         let step_weight = STEP_WEIGHT + fields.len() + operator.expressions().iter().map(count_nodes).sum::<usize>();
         let weight = sum(|input| input.weight).saturating_add(branches.saturating_mul(step_weight));
-        Flow { operator: Arc::new(operator), columns: Arc::new(Schema::new(fields)), branches, weight }
+        let columns = Arc::new(Schema::new(fields));
+        Flow { operator: Arc::new(operator), columns, branches, weight, demands: Vec::new() }
+    }
+
+    /// Promises that the filters which follow keep only rows that have one of a few `values` in `column`, and fail on no
+    /// other row. Views that read one arrangement so are handed only their own rows of its changes.
+    ///
+    /// It is no part of the definition, and does nothing unless this flow is a [`Plan::get`].
+    pub fn demanding(mut self, column: usize, values: ArrayRef) -> Result<Flow, PlanError> {
+        let has_type = self.columns.fields().get(column).is_some_and(|field| field.data_type() == values.data_type());
+        if has_type && matches!(self.operator(), Operator::Get(_)) && (1..=MAX_DEMANDED_VALUES).contains(&values.len())
+        {
+            let hashes = trace::hash_rows(std::slice::from_ref(&values), values.len())?.into_iter().collect();
+            self.demands.push(Demand { column, values, hashes });
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn demands(&self) -> &[Demand] {
+        &self.demands
     }
 
     /// What it takes to name, compile and keep this flow, in columns and nodes of expressions. Workers write out each

@@ -16,7 +16,7 @@ mod moves;
 pub(crate) mod record;
 mod rows;
 
-pub(crate) use detect::{RECENT_MS, Sample, Weights, is_warm, weigh};
+pub(crate) use detect::{MIN_HOT_BYTES, RECENT_MS, Sample, Weights, is_warm, weigh};
 pub(crate) use moves::{broadcast_rows, own_moves, place_new};
 pub(crate) use rows::Rows;
 

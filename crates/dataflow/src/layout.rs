@@ -30,7 +30,7 @@ pub(crate) struct Layout {
 impl Layout {
     /// That of a view's spines when they are cut at the committed time `start`, unless they are of no use.
     pub fn of(view: &Shards, start: Time, arrangements: &Arrangements) -> Option<Layout> {
-        let frontier = view.frontier.filter(|_| view.fault.is_none())?.min(start);
+        let frontier = view.frontier().filter(|_| view.fault.is_none())?.min(start);
         let hot = view.hot.between(Time::MIN, frontier);
         let inputs = input_keys(view, frontier, arrangements);
         Some(Layout { frontier, backfills: view.backfills.cut(frontier), hot, inputs })
@@ -76,7 +76,7 @@ impl Layout {
             all.iter_mut().for_each(|keys| keys.forget(since));
             all
         };
-        view.program.inputs.iter().all(|input| arrangements[*input].frontier >= Some(self.frontier))
+        view.program.inputs.iter().all(|input| arrangements[*input].frontier() >= Some(self.frontier))
             && recent(self.inputs.clone()) == recent(input_keys(view, self.frontier, arrangements))
     }
 }

@@ -10,6 +10,7 @@ mod portion;
 mod replay;
 mod shared_probes;
 mod side_filter;
+mod slices;
 mod source;
 mod unnest;
 
@@ -19,17 +20,19 @@ pub use pace::{Clock, count_work, is_overdue};
 
 pub(crate) use portion::{Portion, hash_rows, in_key_hashes};
 pub(crate) use shared_probes::SharedProbes;
+pub(crate) use slices::{Slicer, Slicing};
 pub(crate) use source::{Context, Source};
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int32Array};
+use arrow::array::{AsArray, BooleanArray, Int32Array, Scalar};
+use arrow::compute::kernels::{boolean::or, cmp::eq};
 use datafusion_physical_expr::expressions::Column;
 use repr::ArrangementId;
 use trace::Updates;
 
 use crate::fault::{Fault, Result};
-use crate::flow::{Flow, Operator};
+use crate::flow::{Demand, Flow, Operator};
 use crate::reader::error_rows;
 use crate::sorter::column_text_bytes;
 use expression::Evaluator;
@@ -56,6 +59,8 @@ pub(crate) struct Outcome {
 
 #[derive(Clone)]
 enum Step {
+    /// Drops what a slice would lack, so that no later step can tell whether the source was one.
+    Demand(Demand),
     Filter(Evaluator),
     /// A filter that the join has applied to one side. It is left only to make error rows of the pairs that it fails on.
     Recheck(Evaluator),
@@ -85,7 +90,11 @@ impl Branch {
     fn needing(flow: &Flow, mut needed: Vec<bool>) -> Result<Vec<Branch>> {
         let leaf = |source, needed| Ok(vec![Branch { source, needed, steps: Vec::new(), pace: Pace::new(false) }]);
         let (input, step) = match flow.operator() {
-            Operator::Get(id) => return leaf(Source::Get(*id), needed),
+            Operator::Get(id) => {
+                flow.demands().iter().for_each(|demand| needed[demand.column] = true);
+                let steps = flow.demands().iter().cloned().map(Step::Demand).collect();
+                return Ok(vec![Branch { source: Source::Get(*id), needed, steps, pace: Pace::new(false) }]);
+            }
             Operator::Join(left, right, _) => return leaf(Source::Join(*left, *right, SideFilters::default()), needed),
             Operator::Due(schedule) => return leaf(Source::Due(*schedule), needed),
             Operator::Top(id, part, top) => return leaf(Source::Top(*id, *part, top.clone()), needed),
@@ -122,6 +131,10 @@ impl Branch {
             branch.push(step.clone(), input);
         }
         Ok(branches)
+    }
+
+    fn demands(&self) -> impl Iterator<Item = &Demand> {
+        self.steps.iter().map_while(|step| if let Step::Demand(demand) = step { Some(demand) } else { None })
     }
 
     /// Whether its source is the join of `left` and `right`, and it uses that `column` of it.
@@ -199,6 +212,7 @@ impl Step {
     fn reads(&self) -> Vec<usize> {
         match self {
             Step::Filter(predicate) | Step::Recheck(predicate) => predicate.reads().to_vec(),
+            Step::Demand(demand) => vec![demand.column],
             Step::Bucket { of, .. } => of.clone(),
             Step::Unnest(lists) => lists.clone().collect(),
             Step::Negate => Vec::new(),
@@ -210,13 +224,19 @@ impl Step {
         match self {
             Step::Filter(_) | Step::Recheck(_) | Step::Unnest(_) => true,
             Step::Map(outputs) => outputs.iter().any(|output| matches!(output, Output::Computed(_))),
-            Step::Bucket { .. } | Step::Negate => false,
+            Step::Demand(_) | Step::Bucket { .. } | Step::Negate => false,
         }
     }
 
     /// Says whether the result fitted in the slice's time and bytes. If not, the portion and its errors are spoilt.
     fn apply(&self, portion: &mut Portion, errors: &mut Vec<Updates>, slice: &mut Slice) -> Result<bool> {
         match self {
+            Step::Demand(Demand { column, values, .. }) => {
+                let column = portion.column(*column)?;
+                let is_at = |at| eq(&column, &Scalar::new(values.slice(at, 1)));
+                let keep: BooleanArray = (1..values.len()).try_fold(is_at(0)?, |keep, at| or(&keep, &is_at(at)?))?;
+                portion.filter(&keep);
+            }
             Step::Filter(predicate) | Step::Recheck(predicate) => {
                 let Some(keep) = predicate.evaluate(portion, errors, slice)? else { return Ok(false) };
                 portion

@@ -37,9 +37,11 @@ use trace::Batch;
 
 use crate::conditional::{Editor, Outcomes};
 use crate::fault::Result;
-use crate::linear::{Context, SharedProbes};
+use crate::linear::{Context, SharedProbes, Slicer};
+use crate::program::Program;
 use crate::saved::SpineId;
-use crate::shards::{Arrangements, ViewState};
+use crate::shards::{Arrangements, Shards, ViewState};
+use crate::span::Span;
 use crate::tuning::Tuning;
 use job::Job;
 use members::Member;
@@ -70,6 +72,8 @@ pub(crate) enum Milestone {
 }
 
 enum Phase {
+    /// Before a stage that has sliced views.
+    Slicing(Vec<Slicer>),
     Sending(Sending),
     Landing(Landing),
     Between,
@@ -86,10 +90,14 @@ pub(crate) struct Round {
     phase: Phase,
     /// The members whose reducers this worker gave up in the last stage.
     overran: BTreeSet<ArrangementId>,
+    /// The views that this worker has woken in the current stage, because it has slices for them.
+    woken: Vec<ArrangementId>,
     /// `None` unless a local stage has run since the last exchange.
     unsent: Option<Unsent>,
     /// What stage zero has brought for views.
     early_merge_buffers: BTreeMap<Target, MergeBuffer>,
+    /// Those of the whole plan, if it began at stage zero. Other workers may then derive views that are idle on this one.
+    programs: Option<Arc<BTreeMap<ArrangementId, Arc<Program>>>>,
     editor: Option<Arc<dyn Editor>>,
     /// From when conditional writes have arrived, until they are decided.
     verdict: Option<Verdict>,
@@ -106,8 +114,10 @@ impl Round {
             stage: 0,
             phase: Phase::Between,
             overran: BTreeSet::new(),
+            woken: Vec::new(),
             unsent: None,
             early_merge_buffers: BTreeMap::new(),
+            programs: None,
             editor: None,
             verdict: None,
         }
@@ -121,9 +131,7 @@ impl Round {
         arrangements: &Arrangements,
         links: &Links,
     ) -> Round {
-        for (id, _) in arrangements.iter().filter(|(_, shards)| shards.program.is_table()) {
-            self.members.add(id, arrangements);
-        }
+        arrangements.graph.tables.iter().for_each(|&id| self.members.add(id, arrangements));
         let tables = BTreeSet::from_iter(entry.tables().chain(self.members.changed.iter().copied()));
         let early_jobs = self.early_jobs(&entry, &mut stage_summary, arrangements, links);
         self.editor = entry.editor.take();
@@ -135,10 +143,8 @@ impl Round {
         });
         let job = |id| Some((id, entry.take_job(&self.context(id, arrangements, links)?)));
         let jobs = tables.into_iter().filter_map(job).chain(conditional_jobs).chain(early_jobs).collect();
-        // Other workers may derive views that this one can't.
-        let carried =
-            arrangements.iter().filter(|(_, shards)| shards.program.is_table() || shards.program.follows_input);
-        let programs = carried.map(|(id, shards)| (id, shards.program.clone())).collect();
+        self.programs = Some(arrangements.graph.programs.clone());
+        let programs = arrangements.graph.programs.clone();
         let shuffle = Shuffle::new(self.members.round, self.stage, programs, stage_summary, links);
         self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
         self
@@ -162,6 +168,7 @@ impl Round {
             clock: self.tuning.clock,
             only_salts: false,
             admitted: None,
+            slice: None,
             shared_probes: None,
         })
     }
@@ -169,7 +176,8 @@ impl Round {
     fn send(&mut self, jobs: VecDeque<(ArrangementId, Job)>, mut stage_summary: StageSummary, links: &Links) {
         let Unsent { left, errors } = self.unsent.take().unwrap_or_default();
         stage_summary.left.extend(left);
-        let programs = self.members.all.iter().map(|(id, member)| (*id, member.program.clone())).collect();
+        let of_members = || Arc::new(self.members.all.iter().map(|(id, it)| (*id, it.program.clone())).collect());
+        let programs = self.programs.clone().unwrap_or_else(of_members);
         let mut shuffle = Shuffle::new(self.members.round, self.stage, programs, stage_summary, links);
         errors.into_iter().for_each(|(target, batch)| shuffle.push(target, batch, links));
         self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
@@ -187,11 +195,7 @@ impl Round {
 
     /// Takes an ended tick's views back to the `previous` one, until it has ended again after one more exchange.
     pub fn reopen(&mut self, previous: Time, arrangements: &mut Arrangements, links: &Links) {
-        for (&id, member) in &self.members.all {
-            if !member.program.is_table() && self.members.shards(id, arrangements).is_some() {
-                arrangements[id].frontier = Some(previous);
-            }
-        }
+        arrangements.set_live_frontier(previous);
         self.send_without_jobs(CLOSING_STAGE, links);
     }
 
@@ -207,8 +211,9 @@ impl Round {
 
     /// Whether ending it changes no view's view state and starts no background round, neither of which could be undone.
     fn could_be_reopened(&self, arrangements: &Arrangements) -> bool {
-        arrangements.iter().all(|(id, shards)| match shards.view_state {
-            ViewState::Live => self.members.all.contains_key(&id),
+        // Whatever has left has been halted, and so is active.
+        arrangements.active().all(|(id, shards)| match shards.view_state {
+            ViewState::Live => !self.members.left.contains(&id),
             ViewState::Trying | ViewState::Waiting => false,
             ViewState::Background { .. } | ViewState::Failed { .. } => true,
         })
@@ -251,8 +256,20 @@ impl Round {
     ) -> Result<Progress<Milestone>> {
         let allowance = &mut self.allowance;
         match &mut self.phase {
+            Phase::Slicing(slicers) => match slicers.iter_mut().find(|slicer| !slicer.is_done()) {
+                Some(slicer) => {
+                    if !slicer.wait.try_end() {
+                        return Ok(Progress::Blocked);
+                    }
+                    slicer.step();
+                }
+                None => {
+                    let slicers = std::mem::take(slicers);
+                    self.start_stage(&slicers, arrangements, links)?;
+                }
+            },
             Phase::Sending(sending) => {
-                match sending.step(may_compute, &self.members, allowance, arrangements, links)? {
+                match sending.step(may_compute, &mut self.members, allowance, arrangements, links)? {
                     Progress::Blocked => return Ok(Progress::Blocked),
                     Progress::Moved => {}
                     Progress::Done(mut landing) => {
@@ -304,9 +321,8 @@ impl Round {
                 }
             }
             Phase::Between => {
-                let stages =
-                    self.members.all.iter().flat_map(|(id, member)| StageTask::all_of(*id, member, &self.members));
-                let Some(next) = stages.map(|(stage, _)| stage).filter(|&stage| stage > self.stage).min() else {
+                self.members.follow_changes(arrangements);
+                let Some(next) = self.next_stage() else {
                     if self.may_be_reopened() && !self.could_be_reopened(arrangements) {
                         self.send_without_jobs(CLOSING_STAGE, links);
                         return Ok(Progress::Moved);
@@ -323,13 +339,38 @@ impl Round {
                     self.members.begin_pass(arrangements, self.tuning.pass_updates);
                 }
                 self.stage = next;
-                self.start_stage(arrangements, links)?;
-                if let (STAGES_PER_LEVEL, Phase::Sending(sending)) = (self.stage, &mut self.phase) {
-                    sending.merge_buffers = std::mem::take(&mut self.early_merge_buffers);
+                self.phase = Phase::Slicing(self.slicers(arrangements));
+                if matches!(&self.phase, Phase::Slicing(slicers) if slicers.is_empty()) {
+                    self.start_stage(&[], arrangements, links)?;
                 }
             }
         }
         Ok(Progress::Moved)
+    }
+
+    fn next_stage(&self) -> Option<u16> {
+        let stage_tasks =
+            self.members.all.iter().flat_map(|(id, member)| StageTask::all_of(*id, member, &self.members));
+        let sliced = self.members.sliced.iter().filter(|(_, input)| self.members.all.contains_key(input));
+        let stages = stage_tasks.map(|(stage, _)| stage).chain(sliced.map(|(stage, _)| *stage));
+        stages.filter(|&stage| stage > self.stage).min()
+    }
+
+    /// Those of the current stage. Every worker has the same.
+    fn slicers(&self, arrangements: &Arrangements) -> Vec<Slicer> {
+        let upper = self.members.upper;
+        let span = Span { lower: Some(arrangements.live_frontier()), floor: upper, upper };
+        let inputs =
+            self.members.sliced.iter().filter(|(stage, id)| *stage == self.stage && self.members.all.contains_key(id));
+        let slicings = Vec::from_iter(
+            inputs.flat_map(|(_, id)| arrangements.graph.readers(*id).slicings.iter().map(|it| (*id, it))),
+        );
+        let max_bytes = arrangements.work_bytes() / slicings.len().max(1);
+        let slicer = |(id, slicing): (ArrangementId, &Arc<_>)| {
+            let rows = arrangements.rows(&arrangements[id], self.members.hot.get(&id).cloned().unwrap_or_default());
+            Slicer::new(Arc::clone(slicing), &rows, span, max_bytes)
+        };
+        slicings.into_iter().map(slicer).collect()
     }
 
     /// What has arrived for each arrangement, and is not yet in its spines.
@@ -337,15 +378,19 @@ impl Round {
         let (merge_buffers, reducing) = match &self.phase {
             Phase::Sending(sending) => (Some(&sending.merge_buffers), None),
             Phase::Landing(landing) => (Some(&landing.merge_buffers), landing.reducing_bytes()),
-            Phase::Between => (None, None),
+            Phase::Slicing(_) | Phase::Between => (None, None),
         };
         let merge_buffers = merge_buffers.into_iter().flatten().chain(&self.early_merge_buffers);
         merge_buffers.map(|((id, _), merge_buffer)| (*id, merge_buffer.size_bytes())).chain(reducing).collect()
     }
 
     fn hear(&mut self, stage_summary: &StageSummary, workers: u32, arrangements: &mut Arrangements) {
-        self.members.remove(stage_summary.left.clone(), arrangements);
-        self.members.changed.extend(stage_summary.changed.iter().chain(&stage_summary.published));
+        self.members.remove(&stage_summary.left, arrangements);
+        self.members.note_changed(stage_summary.changed.iter().chain(&stage_summary.published).copied());
+        // Only some workers have woken these.
+        for id in self.woken.drain(..).filter(|id| !self.members.changed.contains(id)) {
+            self.members.all.remove(&id);
+        }
         for &table in &stage_summary.published {
             arrangements.get_mut(table).into_iter().for_each(|table| table.publish(self.members.upper));
         }
@@ -358,13 +403,16 @@ impl Round {
         }
     }
 
-    fn start_stage(&mut self, arrangements: &mut Arrangements, links: &Links) -> Result<()> {
+    fn start_stage(&mut self, slicers: &[Slicer], arrangements: &mut Arrangements, links: &Links) -> Result<()> {
+        self.woken =
+            slicers.iter().flat_map(Slicer::concerned).filter(|id| !self.members.all.contains_key(id)).collect();
+        self.woken.iter().for_each(|id| self.members.wake(*id, arrangements));
         let (mut jobs, mut stage_summary) = (VecDeque::new(), StageSummary::default());
         stage_summary.left = std::mem::take(&mut self.overran);
         stage_summary.covered =
             self.members.passes.as_ref().and_then(|passes| passes.share.clone()).unwrap_or_default();
         // The stage's wait is charged to the first account that needs it.
-        let mut account = Account::Lagging;
+        let mut account = if slicers.is_empty() { Account::Lagging } else { Account::Live };
         let shared_probes = SharedProbes::default();
         let is_given_up = |id: &ArrangementId| self.unsent.as_ref().is_some_and(|unsent| unsent.left.contains(id));
         for (&id, member) in &self.members.all {
@@ -377,7 +425,8 @@ impl Round {
             let stage_tasks = StageTask::all_of(id, member, &self.members);
             for (_, stage_task) in stage_tasks.filter(|(stage, _)| *stage == self.stage) {
                 let Some(context) = self.context(id, arrangements, links) else { continue };
-                let context = Context { shared_probes: Some(&shared_probes), ..context };
+                let slice = slicers.iter().filter(|_| !member.behind).find_map(|slicer| slicer.slice(id));
+                let context = Context { shared_probes: Some(&shared_probes), slice, ..context };
                 let (span, wanted) = (context.span, context.wanted.cloned());
                 account = account.min(member.account);
                 let fits = |allowance| span.lower.is_some() || input_updates(member, arrangements) <= allowance;
@@ -392,14 +441,18 @@ impl Round {
                 }
             }
         }
-        if let Some(derived) = self.derived_locally() {
-            // No stage summary will say which of them have changed.
-            self.members.changed.extend(derived);
+        // Only a stage summary can say which of the sliced views have changed.
+        if let Some(derived) = slicers.is_empty().then(|| self.derived_locally()).flatten() {
+            // None will say that of these.
+            self.members.note_changed(derived);
             let shuffle = Shuffle::local(self.members.round, self.stage, stage_summary);
             self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
         } else {
             self.allowance.charge_stage(account);
             self.send(jobs, stage_summary, links);
+        }
+        if let (STAGES_PER_LEVEL, Phase::Sending(sending)) = (self.stage, &mut self.phase) {
+            sending.merge_buffers = std::mem::take(&mut self.early_merge_buffers);
         }
         Ok(())
     }
@@ -422,13 +475,21 @@ impl Round {
 
     fn end(&self, arrangements: &mut Arrangements) {
         assert!(self.overran.is_empty(), "a stage follows each one in which a reducer may overrun");
+        let is_tick = matches!(self.members.round, RoundId::Tick(_));
         for &id in self.members.all.keys() {
-            if let Some(span) = self.members.span(id, arrangements) {
-                if span.lower.is_none() {
-                    arrangements[id].built_at = span.upper;
+            match self.members.span(id, arrangements) {
+                Some(span) => {
+                    if span.lower.is_none() {
+                        arrangements[id].built_at = span.upper;
+                    }
+                    arrangements[id].advance(span.upper);
                 }
-                arrangements[id].frontier = Some(span.upper);
+                None if is_tick => arrangements.get_mut(id).into_iter().for_each(Shards::halt),
+                None => {}
             }
+        }
+        if is_tick {
+            arrangements.set_live_frontier(self.members.upper);
         }
     }
 }

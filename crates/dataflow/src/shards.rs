@@ -2,12 +2,17 @@
 //!
 //! A spine is committed only up to its arrangement's frontier, and its `since` never passes what a
 //! reader, a lagging view or anything downstream still needs.
+//!
+//! Whatever is borrowed to be changed becomes **active**, until a commit finds it at rest. A tick looks only at what is active,
+//! and at the readers of what changes. The others cost it nothing.
 
+mod frontier;
+mod graph;
 mod passes;
 mod pauses;
 mod staged;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use repr::{ArrangementId, HashRanges, Time};
@@ -24,6 +29,8 @@ use crate::program::Program;
 use crate::reader::{Errors, LatestError};
 use crate::reduce::Method;
 use crate::round::SpillChunks;
+use frontier::{Frontier, SharedFrontier};
+use graph::Graph;
 use pauses::Pauses;
 
 /// The merging that each new update owes. More than a spine needs, so that merges keep up on a worker
@@ -38,8 +45,8 @@ const STEP_FUEL: Fuel = Fuel(50_000);
 /// An arrangement of a view may have on disk so many times the size of the worker's tables.
 const MAX_VIEW_BYTES_A_TABLE_BYTE: usize = 16;
 
-/// Two ticks can be open, so a change is committed within so many commits.
-const COMMITS_AFTER_A_CHANGE: u8 = 2;
+/// So many ticks can be open, so a change is committed within so many commits.
+const COMMITS_AFTER_A_CHANGE: u8 = 4;
 
 /// How an arrangement relates to the tick. It changes only on what all workers have been told in the
 /// same stage of the same tick, so they agree on it.
@@ -68,8 +75,7 @@ pub(crate) struct Shards {
     pub view_state: ViewState,
     /// Whether it has finished a tick, and overrun none since. If it is behind all the same, a change of owners is to blame.
     pub keeps_pace: bool,
-    /// The time through which it is complete, except in its backfills. `None` until its build has ended a pass.
-    pub frontier: Option<Time>,
+    frontier: Frontier,
     /// The key hashes, on any worker, that have not come as far as that.
     pub backfills: Backfills,
     /// The last time through which a round computed it from nothing. Files of earlier times may lay it out differently.
@@ -104,6 +110,8 @@ pub(crate) struct Shards {
     commits_due: u8,
     /// Whether it had nothing to merge when it was last asked, and has been neither changed nor committed since.
     is_merged: bool,
+    /// Whether it is known to be among both the active and the unmerged.
+    is_listed: bool,
 }
 
 impl Shards {
@@ -151,7 +159,7 @@ impl Shards {
 
     /// The time from which it needs its inputs' history to go on, if there is anything to go on from.
     pub fn needs_history_from(&self) -> Option<Time> {
-        let own = self.frontier.map(|frontier| self.backfills.earliest(frontier));
+        let own = self.frontier().map(|frontier| self.backfills.earliest(frontier));
         let round = if let ViewState::Background { since } = self.view_state { Some(since) } else { None };
         own.into_iter().chain(round).min()
     }
@@ -183,7 +191,7 @@ impl Shards {
 
     /// The latest time at which it has all its key hashes.
     pub fn complete_through(&self) -> Option<Time> {
-        self.backfills.complete_through(self.frontier?)
+        self.backfills.complete_through(self.frontier()?)
     }
 
     /// Whether it has all its key hashes at `time`.
@@ -221,7 +229,7 @@ impl Shards {
             spine.retain(key_hashes);
             spine.commit(after);
         }
-        self.frontier = Some(after);
+        self.set_frontier(after);
         self.backfills = self.backfills.cut(after);
         self.pending.clear();
         Arc::make_mut(&mut self.hot).pop(after);
@@ -232,8 +240,9 @@ impl Shards {
         self.note_change(Part::ERRORS);
         self.pending.clear();
         self.caches.iter_mut().for_each(ProbeCache::clear);
+        let frontier = self.frontier();
         for spine in &mut self.spines {
-            match self.frontier {
+            match frontier {
                 Some(frontier) => spine.pop(frontier),
                 None => spine.retain(&HashRanges::empty()),
             }
@@ -264,7 +273,6 @@ impl Shards {
     /// Promises that times up to `time`, which is within its frontier, will stay. History is kept from `held` on.
     fn commit(&mut self, time: Time, held: Time) {
         self.commits_due = self.commits_due.saturating_sub(1);
-        self.is_merged = false;
         if matches!(self.program.method, Some(Method::Select(_))) {
             // Only its reducer and checkpoints read this.
             let held = self.needs_history_from().map_or(held, |needed| needed.min(held));
@@ -277,6 +285,16 @@ impl Shards {
             spine.commit(time);
             self.work_updates += cache.commit(spine, self.backfills.earliest(time)) as u64;
         }
+        self.is_merged = self.is_merged && self.spines_and_caches().all(Spine::is_compact);
+    }
+
+    /// Whether a tick that changes none of its inputs has nothing to do for it, and nothing to say about it.
+    fn is_at_rest(&self) -> bool {
+        self.view_state == ViewState::Live
+            && self.fault.is_none()
+            && self.commits_due == 0
+            && self.hot.is_empty()
+            && !self.program.follows_the_clock()
     }
 
     pub fn spines_and_caches(&self) -> impl Iterator<Item = &Spine> {
@@ -314,6 +332,16 @@ pub(crate) struct Arrangements {
     shards: BTreeMap<ArrangementId, Shards>,
     /// Every arrangement, after all that it reads. It is the same on every worker.
     order: Vec<ArrangementId>,
+    pub graph: Arc<Graph>,
+    live_frontier: SharedFrontier,
+    /// At least those that are not [at rest](Shards::is_at_rest).
+    active: BTreeSet<ArrangementId>,
+    /// At least those that may have something to merge.
+    unmerged: BTreeSet<ArrangementId>,
+    /// The last that was found to owe merging.
+    payer: Option<ArrangementId>,
+    /// The longest that any arrangement retains ticks.
+    retained_ticks_ms: u64,
     incarnations: u64,
     /// The programs of arrangements that the next plan is likely to add.
     compiled: BTreeMap<ArrangementId, Arc<Program>>,
@@ -329,26 +357,39 @@ pub(crate) struct Arrangements {
 impl Arrangements {
     /// Drops what `plan` lacks, and adds what is new: tables as complete at `now`, views as unbuilt.
     pub fn follow(&mut self, plan: &Plan, now: Time) -> Result<()> {
-        self.shards.retain(|id, _| plan.arrangement(*id).is_some());
-        self.order.retain(|id| plan.arrangement(*id).is_some());
+        let is_planned = |id: &ArrangementId| plan.arrangement(*id).is_some();
+        self.shards.retain(|id, _| is_planned(id));
+        self.order.retain(is_planned);
+        self.active.retain(is_planned);
+        self.unmerged.retain(is_planned);
+        self.retained_ticks_ms = 0;
         for (id, arrangement) in plan.arrangements() {
             if !self.shards.contains_key(&id) {
                 let compile = || Program::compile(arrangement, plan).map(Arc::new);
                 let program = self.compiled.remove(&id).map_or_else(compile, Ok)?;
                 let mut shards = self.empty(program);
                 if shards.program.is_table() {
-                    (shards.view_state, shards.frontier) = (ViewState::Live, Some(now));
+                    shards.view_state = ViewState::Live;
+                    shards.set_frontier(now);
                 }
                 self.shards.insert(id, shards);
                 self.order.push(id);
+                self.active.insert(id);
             }
-            self[id].retain_ms = arrangement.retain_ms;
-            self[id].retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
+            let shards = self.shards.get_mut(&id).expect("it has been added");
+            shards.retain_ms = arrangement.retain_ms;
+            shards.retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
+            if shards.retains_ticks {
+                self.retained_ticks_ms = self.retained_ticks_ms.max(shards.retain_ms);
+            }
+        }
+        if !self.shards.keys().eq(self.graph.programs.keys()) {
+            self.graph = Arc::new(Graph::of(self.iter().map(|(id, shards)| (id, shards.program.clone())).collect()));
         }
         self.compiled.clear();
         self.follow_staged_spans(plan);
         // Not by age, which a worker that has just joined can't know.
-        self.order.sort_by_key(|id| (self.shards[id].program.stage, *id));
+        self.order.sort_by_key(|id| self.graph.rank(*id));
         Ok(())
     }
 
@@ -382,7 +423,7 @@ impl Arrangements {
             incarnation: Incarnation(self.incarnations),
             view_state: ViewState::Trying,
             keeps_pace: false,
-            frontier: None,
+            frontier: Frontier::Own(None),
             backfills: Backfills::default(),
             built_at: Time::MIN,
             readable_since: Time::MIN,
@@ -401,6 +442,7 @@ impl Arrangements {
             owed_by_build: Fuel(0),
             commits_due: 0,
             is_merged: false,
+            is_listed: false,
         }
     }
 
@@ -425,7 +467,28 @@ impl Arrangements {
     }
 
     pub fn get_mut(&mut self, id: ArrangementId) -> Option<&mut Shards> {
-        self.shards.get_mut(&id)
+        let shards = self.shards.get_mut(&id)?;
+        if !std::mem::replace(&mut shards.is_listed, true) {
+            self.active.insert(id);
+            self.unmerged.insert(id);
+        }
+        Some(shards)
+    }
+
+    /// At least those that are not in the tick, have a fault or hot keys, follow the clock, or have just changed.
+    pub fn active(&self) -> impl Iterator<Item = (ArrangementId, &Shards)> {
+        self.active.iter().map(|id| (*id, &self.shards[id]))
+    }
+
+    /// The views that are not in the tick.
+    pub fn outside_the_tick(&self) -> impl Iterator<Item = (ArrangementId, &Shards)> {
+        self.active().filter(|(_, shards)| shards.view_state != ViewState::Live)
+    }
+
+    /// `ids`, each after those that it reads.
+    pub fn in_order(&self, ids: impl IntoIterator<Item = ArrangementId>) -> Vec<ArrangementId> {
+        let known = ids.into_iter().filter(|id| self.shards.contains_key(id));
+        BTreeSet::from_iter(known.map(|id| self.graph.rank(id))).into_iter().map(|(_, id)| id).collect()
     }
 
     /// Every arrangement, after all that it reads.
@@ -440,7 +503,10 @@ impl Arrangements {
     /// Why each arrangement that has failed, or that is made from one that has, can't be read.
     pub fn failures(&self) -> BTreeMap<ArrangementId, &str> {
         let mut failures = BTreeMap::new();
-        for &id in &self.order {
+        let failed = self.active().filter(|(_, shards)| shards.own_failure().is_some());
+        let mut due = BTreeSet::from_iter(failed.map(|(id, _)| self.graph.rank(id)));
+        while let Some((_, id)) = due.pop_first() {
+            due.extend(self.graph.readers(id).all.iter().map(|reader| self.graph.rank(*reader)));
             let inherited = || self[id].program.inputs.iter().find_map(|input| failures.get(input).copied());
             if let Some(why) = self[id].own_failure().or_else(inherited) {
                 failures.insert(id, why);
@@ -451,9 +517,8 @@ impl Arrangements {
 
     /// Notes that there is a committed tick at `time`.
     pub fn note_tick(&mut self, time: Time) {
-        let retained = self.shards.values().filter(|shards| shards.retains_ticks);
         self.pauses.note_tick(time);
-        self.pauses.trim(time, retained.map(|shards| shards.retain_ms).max().unwrap_or(0));
+        self.pauses.trim(time, self.retained_ticks_ms);
     }
 
     /// The same for ticks that may be long past, in order.
@@ -497,22 +562,36 @@ impl Arrangements {
     ) {
         let upstream = (!held_longer.is_empty()).then(|| self.needed_since(Time::MAX, held, held_longer));
         for (id, since) in self.needed_since(time, since, holds) {
-            let shards = &mut self[id];
+            let shards = self.shards.get_mut(&id).expect("only those of the plan are needed");
             shards.readable_since = shards.readable_since.max(since);
             shards.set_since(since.min(upstream.as_ref().map_or(held, |upstream| upstream[&id])));
-            if let Some(frontier) = shards.frontier {
+            if let Some(frontier) = shards.frontier() {
                 shards.commit(time.min(frontier), held_longer.get(&id).map_or(held, |&own| own.min(held)));
             }
+            self.unmerged.extend((!shards.is_merged).then_some(id));
         }
+        self.let_rest();
     }
 
     /// Commits only those that have just changed, and lets no history go.
     pub fn commit_changed(&mut self, time: Time) {
-        for shards in self.shards.values_mut().filter(|shards| shards.commits_due > 0) {
-            if let Some(frontier) = shards.frontier {
+        for id in &self.active {
+            let shards = self.shards.get_mut(id).expect("only those of the plan are active");
+            if let Some(frontier) = shards.frontier().filter(|_| shards.commits_due > 0) {
                 shards.commit(time.min(frontier), Time::MIN);
+                self.unmerged.insert(*id);
             }
         }
+        self.let_rest();
+    }
+
+    fn let_rest(&mut self) {
+        self.active.retain(|id| {
+            let shards = self.shards.get_mut(id).expect("only those of the plan are active");
+            shards.is_listed &= !shards.is_at_rest();
+            !shards.is_at_rest()
+        });
+        debug_assert!(self.iter().all(|(id, shards)| shards.is_at_rest() || self.active.contains(&id)));
     }
 
     /// Does one step of the merging that must come before anything reads what was taken over, unless there is none.
@@ -524,7 +603,7 @@ impl Arrangements {
 
     /// What one arrangement of a view may have on disk, besides its allowance.
     pub fn max_cold_bytes(&self) -> usize {
-        let tables = self.shards.values().filter(|shards| shards.program.is_table());
+        let tables = self.graph.tables.iter().map(|id| &self[*id]);
         MAX_VIEW_BYTES_A_TABLE_BYTE * tables.map(|table| table.stats().stored_bytes).sum::<usize>()
     }
 
@@ -535,7 +614,8 @@ impl Arrangements {
 
     /// Does one step of the merging that must come before a build's next pass, unless there is none.
     pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
-        self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).find_map(|shards| {
+        self.active.iter().find_map(|id| {
+            let shards = self.shards.get_mut(id).filter(|shards| shards.owed_by_build.0 > 0)?;
             let step = shards.backfills.is_building().then(|| shards.merge(compaction_mode)).flatten();
             shards.owed_by_build = still_owed(shards.owed_by_build, STEP_FUEL, step);
             step
@@ -546,7 +626,12 @@ impl Arrangements {
     pub fn pay(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
         let paid =
             if compaction_mode == CompactionMode::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
-        self.shards.values_mut().find_map(|shards| {
+        self.list_unmerged(compaction_mode);
+        // Those before the last payer are asked last, or each step would ask them all again.
+        let first = self.payer.unwrap_or(ArrangementId(0));
+        self.unmerged.range(first..).chain(self.unmerged.range(..first)).find_map(|id| {
+            let shards = self.shards.get_mut(id)?;
+            self.payer = Some(*id);
             let is_over_credit = |owed| {
                 compaction_mode != CompactionMode::Time || owed > shards.stats().stored_updates / STORED_PER_OWED
             };
@@ -561,11 +646,25 @@ impl Arrangements {
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
     pub fn merge(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
-        self.shards.values_mut().find_map(|shards| {
+        self.list_unmerged(compaction_mode);
+        while let Some(id) = self.unmerged.first() {
+            let shards = self.shards.get_mut(id).expect("only those of the plan are unmerged");
             let step = shards.merge(compaction_mode);
             shards.owed = still_owed(shards.owed, STEP_FUEL, step);
-            step
-        })
+            if step.is_some() {
+                return step;
+            }
+            shards.is_listed = false;
+            self.unmerged.pop_first();
+        }
+        None
+    }
+
+    /// Under memory pressure any of them may have something to gain.
+    fn list_unmerged(&mut self, compaction_mode: CompactionMode) {
+        if compaction_mode != CompactionMode::Time && self.unmerged.len() < self.shards.len() {
+            self.unmerged = self.shards.keys().copied().collect();
+        }
     }
 }
 
@@ -596,6 +695,6 @@ impl std::ops::Index<ArrangementId> for Arrangements {
 
 impl std::ops::IndexMut<ArrangementId> for Arrangements {
     fn index_mut(&mut self, id: ArrangementId) -> &mut Shards {
-        self.shards.get_mut(&id).expect("the arrangement is in the plan")
+        self.get_mut(id).expect("the arrangement is in the plan")
     }
 }

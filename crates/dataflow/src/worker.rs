@@ -275,13 +275,14 @@ impl Worker {
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
     /// `holds` and lagging views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
-        let held = self.hold.time(&self.arrangements, self.compaction_mode, self.tuning);
-        self.lagging.follow(held, self.hold.target, &self.arrangements);
+        self.lagging.follow(self.hold.target, &self.arrangements);
         self.arrangements.note_tick(time);
         if time.0 < self.tidied.0.saturating_add(self.tuning.tidy_ms) && self.compaction_mode == CompactionMode::Time {
             return self.arrangements.commit_changed(time);
         }
         self.tidied = time;
+        let held = self.hold.time(&self.arrangements, self.compaction_mode, self.tuning);
+        self.lagging.forget(held);
         self.arrangements.commit(time, since, holds, held, &self.lagging.times(Time::MIN));
     }
 
@@ -331,7 +332,7 @@ impl Worker {
 
     /// Whether some view has failed here, and keeps its memory until the next tick.
     pub fn has_faults(&self) -> bool {
-        self.arrangements.iter().any(|(_, shards)| shards.fault.is_some())
+        self.arrangements.active().any(|(_, shards)| shards.fault.is_some())
     }
 
     /// The views that this generation could not take over in full, once it has said `Loaded`.
@@ -390,6 +391,9 @@ impl Worker {
 
     fn step_background(&mut self) -> Result<bool> {
         let Some(Rounds { background, foreground, links, .. }) = &mut self.rounds else { return Ok(false) };
+        if background.rounds().next().is_none() {
+            return Ok(false);
+        }
         if let Some(step) = self.arrangements.pay_for_builds(self.compaction_mode) {
             return Ok(step == MergeStep::Moved);
         }
@@ -433,7 +437,7 @@ impl Worker {
                 let reopened = rounds.reopening.take().filter(|_| stage_summary.may_predate_reopening);
                 stage_summary.in_background.extend(reopened.iter().flat_map(Reopening::left));
                 rounds.in_background.clone_from(&stage_summary.in_background);
-                let is_recovering = arrangements.iter().any(|(_, shards)| shards.is_recovering());
+                let is_recovering = arrangements.active().any(|(_, shards)| shards.is_recovering());
                 rounds.time_share.begin_tick(stage_summary.input_updates, is_recovering);
                 view_states::enter_tick(round, &stage_summary, self.tuning.allowance_updates, arrangements);
                 self.shed.hear(&stage_summary, self.time, &self.plan, arrangements);
@@ -480,8 +484,7 @@ impl Worker {
             return Ok(step == MergeStep::Moved);
         }
         if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
-            entry.derives_views =
-                rounds.evenness.is_even() && self.arrangements.iter().any(|(_, it)| it.program.follows_input);
+            entry.derives_views = rounds.evenness.is_even() && !self.arrangements.graph.early.is_empty();
             if entry.derives_views && entry.prepare(&self.arrangements)? {
                 return Ok(true);
             }
@@ -497,7 +500,7 @@ impl Worker {
                     review.act(&seen, time, &left_late, arrangements);
                 }
                 stage_summary.faults =
-                    arrangements.iter().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
+                    arrangements.active().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 self.shed.write(&mut stage_summary, time, arrangements);
                 stage_summary.in_background = rounds.background.views();
                 stage_summary.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);

@@ -17,9 +17,9 @@ use dataflow::{
 };
 use datafusion::common::exec_err;
 use datafusion::functions::string::repeat;
-use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use datafusion::logical_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf};
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::expressions::{BinaryExpr, lit};
 use repr::{ArrangementId, Time, WorkerId};
 use trace::{Column, ColumnOrder, Read, Schema, Updates};
 
@@ -601,4 +601,37 @@ fn a_lagging_view_takes_one_costly_row_at_a_time_and_leaves_whole_ticks_between_
     assert!(ticks.array_windows().all(|[first, second]| first.is_zero() || second.is_zero()), "{ticks:?}");
     cluster.catch_up();
     assert_eq!(cluster.read(slow).unwrap().len(), 10);
+}
+
+/// Views of `LEFT`, each of the rows that have one value, and a view of each of those.
+fn views_of_one_value(plan: &mut Plan, count: i64) -> Vec<[ArrangementId; 2]> {
+    let view = |value| {
+        let rows = plan.get(LEFT).unwrap().demanding(1, integers([value])).unwrap();
+        let has_value = Arc::new(BinaryExpr::new(rows.column(1).unwrap(), Operator::Eq, lit(value)));
+        let first = plan.derive(rows.filter(has_value).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+        [first, plan.derive(plan.get(first).unwrap().project([1, 0]).unwrap(), 1, None).unwrap()]
+    };
+    (0..count).map(view).collect()
+}
+
+#[test]
+fn a_tick_does_nothing_for_the_views_that_want_none_of_its_rows_and_they_are_current_all_the_same() {
+    let steps = [10, 300].map(|count| {
+        let mut plan = tables(DataType::Int64, DataType::Int64);
+        let views = views_of_one_value(&mut plan, count);
+        let mut cluster = Cluster::new(2, plan, 500_000);
+        cluster.catch_up();
+        let work = |cluster: &Cluster| Vec::from_iter(cluster.workers.iter().flat_map(Worker::stats));
+        let before = work(&cluster);
+        cluster.open(rows(LEFT, integers([7, -1]), 1));
+        let steps = std::iter::repeat_with(|| cluster.step().0).take_while(|busy| *busy > 0).sum::<usize>();
+        let worked = work(&cluster).into_iter().zip(before).filter(|(now, then)| now.work_updates > then.work_updates);
+        assert!(worked.into_iter().all(|(now, _)| now.id == LEFT || views[7].contains(&now.id)));
+        for (value, [_, view]) in views.into_iter().enumerate() {
+            assert!(!cluster.lags(view));
+            assert_eq!(cluster.read(view).unwrap().len(), usize::from(value == 7));
+        }
+        steps
+    });
+    assert_eq!(steps[0], steps[1]);
 }

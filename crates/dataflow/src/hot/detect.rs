@@ -20,7 +20,7 @@ const LASTING_MS: u64 = 250;
 /// A key is spread once it is one part in this many of the busiest worker's stored updates.
 const STORED_SHARE: usize = 64;
 /// A key of wide rows is spread once it has that share of the bytes, and this many. It is then still cheap to move.
-const MIN_HOT_BYTES: usize = 4 << 20;
+pub(crate) const MIN_HOT_BYTES: usize = 4 << 20;
 /// With fewer rows than this it would not be divided evenly, however wide they are.
 const MIN_WIDE_UPDATES: usize = 16;
 /// Like `STORED_SHARE`, for its recent updates, and for both once splits are scarce.

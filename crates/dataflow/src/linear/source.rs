@@ -15,6 +15,7 @@ use super::pace::Clock;
 use super::portion::{Portion, in_key_hashes};
 use super::shared_probes::SharedProbes;
 use super::side_filter::SideFilters;
+use super::slices::ViewSlice;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
 use crate::part::Part;
@@ -62,6 +63,8 @@ pub(crate) struct Context<'a> {
     pub only_salts: bool,
     /// The input that this worker has sorted for each table, if that is to be read in place of its own shards' changes.
     pub admitted: Option<&'a BTreeMap<ArrangementId, Vec<Batch>>>,
+    /// What has been read for it of its one input's changes.
+    pub slice: Option<ViewSlice<'a>>,
     /// Those of the stage.
     pub shared_probes: Option<&'a SharedProbes>,
 }
@@ -163,6 +166,9 @@ impl Source {
         let columns: Vec<usize> = (0..needed.len()).filter(|&column| needed[column]).collect();
         let (needed, span) = (needed.to_vec(), context.span);
         Ok(match self {
+            Source::Get(_) if let Some(slice) = context.slice => {
+                Box::new(slice.project(&columns).into_iter().map(move |updates| Ok(Portion::sparse(updates, &needed))))
+            }
             Source::Get(id) if let Some(admitted) = context.admitted => {
                 let read = span.changes().project_net(columns);
                 let changes = Vec::from_iter(admitted[id].iter().map(|batch| batch.read(read.clone())));

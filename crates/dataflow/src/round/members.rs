@@ -2,6 +2,10 @@
 //!
 //! Members leave only on a stage summary, so all workers have the same ones and run the same stages. A worker
 //! whose own shards of a member are gone or faulty goes on relaying for it, and says so in its next stage summary.
+//!
+//! A view that is in the tick becomes a member only when it has work: when it is behind, follows the clock, moves a key, or
+//! reads something that has changed. A sliced view is one during its own stage on the workers that have or get rows for it, and
+//! stays one on all if it has changed. The other views are **idle**, and the shared frontier carries them along.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,6 +14,7 @@ use repr::{ArrangementId, RoundId, Time};
 
 use super::allowance::Account;
 use super::passes::Passes;
+use super::stage_task::STAGES_PER_LEVEL;
 use crate::backfills::{Backfills, Reach};
 use crate::fault::Result;
 use crate::hot::HotKeys;
@@ -29,6 +34,8 @@ pub(crate) struct Member {
     pub account: Account,
     /// Whether it has no rows on any worker yet, and should be searched for hot keys first.
     pub sampled: bool,
+    /// Whether its changes have come with the tables' in stage zero, and only wait to be landed.
+    pub is_derived_early: bool,
     /// Whether an input has not come as far as the round on this worker.
     lacks_input: bool,
 }
@@ -39,8 +46,14 @@ pub(crate) struct Members {
     pub all: BTreeMap<ArrangementId, Member>,
     /// The members whose rows may have changed or moved.
     pub changed: BTreeSet<ArrangementId>,
-    /// The views whose changes have come with the tables' in stage zero, and only wait to be landed.
-    pub derived_early: BTreeSet<ArrangementId>,
+    /// Those of them whose readers have yet to be made members.
+    newly_changed: Vec<ArrangementId>,
+    /// The members whose changes are to be sliced, each after the stage of the views that read the slices.
+    pub sliced: BTreeSet<(u16, ArrangementId)>,
+    /// The views that have left, idle ones too.
+    pub left: BTreeSet<ArrangementId>,
+    /// Once stage zero is over: the views that some worker has not derived in it, and the tables from which one has derived none.
+    pub underived: Option<BTreeSet<ArrangementId>>,
     /// The splits that the round goes by. Later ticks may decide others meanwhile.
     pub hot: BTreeMap<ArrangementId, Arc<HotKeys>>,
     /// In the background, unless its one member has nothing to catch up on.
@@ -54,7 +67,10 @@ impl Members {
             upper,
             all: BTreeMap::new(),
             changed: BTreeSet::new(),
-            derived_early: BTreeSet::new(),
+            newly_changed: Vec::new(),
+            sliced: BTreeSet::new(),
+            left: BTreeSet::new(),
+            underived: None,
             hot: BTreeMap::new(),
             passes: None,
         }
@@ -62,9 +78,10 @@ impl Members {
 
     /// Adds an arrangement, once all is decided about its inputs and its splits.
     pub fn add(&mut self, id: ArrangementId, arrangements: &Arrangements) {
-        let Shards { program, incarnation, view_state, frontier, backfills, hot, .. } = &arrangements[id];
+        let Shards { program, incarnation, view_state, backfills, hot, .. } = &arrangements[id];
+        let frontier = arrangements[id].frontier();
         if !backfills.is_empty() {
-            assert!(self.all.is_empty() && *frontier == Some(self.upper), "{id} must be rebuilt before it advances");
+            assert!(self.all.is_empty() && frontier == Some(self.upper), "{id} must be rebuilt before it advances");
             self.passes = Passes::new(backfills.clone(), self.upper, program);
         } else if matches!(self.round, RoundId::Background { .. }) {
             let backfills = Backfills::everywhere(frontier.map_or(Reach::Nothing, Reach::Through), self.upper);
@@ -76,19 +93,59 @@ impl Members {
             _ if is_near && arrangements[id].is_recovering() => Account::Recovering,
             _ => Account::Lagging,
         };
+        let is_derived_early = |underived: &BTreeSet<_>| {
+            arrangements.graph.early.contains(&id)
+                && !program.inputs.iter().chain([&id]).any(|id| underived.contains(id))
+        };
         let member = Member {
             program: program.clone(),
             incarnation: *incarnation,
             behind: *view_state != ViewState::Live,
             account,
             sampled: frontier.is_none() && program.may_spread,
+            is_derived_early: self.underived.as_ref().is_some_and(is_derived_early),
             lacks_input: false,
         };
         self.all.insert(id, member);
         let spread = program.inputs.iter().chain([&id]).filter(|id| !arrangements[**id].hot.is_empty());
         self.hot.extend(spread.map(|id| (*id, arrangements[*id].hot.clone())));
         if matches!(self.round, RoundId::Tick(_)) && hot.moves_at(self.upper) {
-            self.changed.insert(id);
+            self.note_changed([id]);
+        }
+    }
+
+    /// Whether the round takes an arrangement to its time, as a member or as an idle view.
+    pub fn has(&self, id: ArrangementId, arrangements: &Arrangements) -> bool {
+        self.all.contains_key(&id) || self.is_idle(id, arrangements)
+    }
+
+    fn is_idle(&self, id: ArrangementId, arrangements: &Arrangements) -> bool {
+        matches!(self.round, RoundId::Tick(_))
+            && !self.all.contains_key(&id)
+            && !self.left.contains(&id)
+            && arrangements.get(id).is_some_and(|view| view.view_state == ViewState::Live)
+    }
+
+    /// Makes a view a member if it is idle.
+    pub fn wake(&mut self, id: ArrangementId, arrangements: &Arrangements) {
+        if self.is_idle(id, arrangements) {
+            self.add(id, arrangements);
+        }
+    }
+
+    pub fn note_changed(&mut self, ids: impl IntoIterator<Item = ArrangementId>) {
+        self.newly_changed.extend(ids.into_iter().filter(|id| self.changed.insert(*id)));
+    }
+
+    /// Wakes what has changed, and the views that read all of that. Notes what is to be sliced for the others.
+    pub fn follow_changes(&mut self, arrangements: &Arrangements) {
+        while let Some(id) = self.newly_changed.pop() {
+            self.wake(id, arrangements);
+            // Whatever reads one that is behind is behind too.
+            let Some(stage) = self.all.get(&id).filter(|it| !it.behind).map(|it| it.program.stage) else { continue };
+            let readers = arrangements.graph.readers(id);
+            readers.whole.iter().for_each(|reader| self.wake(*reader, arrangements));
+            self.sliced.extend((!readers.slicings.is_empty()).then_some(((stage + 1) * STAGES_PER_LEVEL, id)));
         }
     }
 
@@ -125,16 +182,22 @@ impl Members {
     }
 
     /// Removes those that `left`, and all downstream of them.
-    pub fn remove(&mut self, mut left: BTreeSet<ArrangementId>, arrangements: &mut Arrangements) {
-        while !left.is_empty() {
-            for id in &left {
-                if self.shards(*id, arrangements).is_some() {
-                    arrangements[*id].rewind();
-                }
-                self.all.remove(id);
+    pub fn remove(&mut self, left: &BTreeSet<ArrangementId>, arrangements: &mut Arrangements) {
+        let mut due = Vec::from_iter(left.iter().copied());
+        while let Some(id) = due.pop() {
+            if self.left.contains(&id) {
+                continue;
             }
-            let reads_one = |member: &Member| member.program.inputs.iter().any(|input| left.contains(input));
-            left = self.all.iter().filter(|(_, member)| reads_one(member)).map(|(id, _)| *id).collect();
+            if self.shards(id, arrangements).is_some() {
+                arrangements[id].rewind();
+            }
+            // Any other round has one view, and the plan may have changed under it.
+            if matches!(self.round, RoundId::Tick(_)) {
+                arrangements.get_mut(id).into_iter().for_each(Shards::halt);
+                due.extend(&arrangements.graph.readers(id).all);
+            }
+            self.all.remove(&id);
+            self.left.insert(id);
         }
     }
 
@@ -163,7 +226,7 @@ impl Members {
         let shards = self.shards(id, arrangements)?;
         let pass = self.passes.as_ref().map(|passes| &passes.current);
         let upper = pass.map_or(self.upper, |pass| pass.upper);
-        let lower = pass.map_or(shards.frontier, |pass| pass.from.complete_through());
+        let lower = pass.map_or(shards.frontier(), |pass| pass.from.complete_through());
         let floor = match lower {
             Some(lower) if self.all[&id].behind => lower,
             Some(_) => upper,

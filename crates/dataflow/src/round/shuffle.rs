@@ -144,7 +144,7 @@ struct Hop {
 pub(super) struct Shuffle {
     round: RoundId,
     stage: u16,
-    programs: BTreeMap<ArrangementId, Arc<Program>>,
+    programs: Arc<BTreeMap<ArrangementId, Arc<Program>>>,
     hops: Vec<Hop>,
     is_relay: bool,
     /// What this worker may yet give its relay.
@@ -165,7 +165,7 @@ impl Shuffle {
     pub fn new(
         round: RoundId,
         stage: u16,
-        programs: BTreeMap<ArrangementId, Arc<Program>>,
+        programs: Arc<BTreeMap<ArrangementId, Arc<Program>>>,
         stage_summary: StageSummary,
         links: &Links,
     ) -> Shuffle {
@@ -181,7 +181,7 @@ impl Shuffle {
 
     /// One that sends nothing and waits for nobody.
     pub fn local(round: RoundId, stage: u16, stage_summary: StageSummary) -> Shuffle {
-        let programs = BTreeMap::new();
+        let programs = Arc::default();
         Shuffle {
             round,
             stage,

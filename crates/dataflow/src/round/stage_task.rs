@@ -60,7 +60,7 @@ impl StageTask {
         let audits =
             audits && passes.is_none_or(|it| !it.is_staging() && it.current.key_hashes.contains(error_key_hash()));
         let confirms = confirms && passes.is_none();
-        let derive = if members.derived_early.contains(&id) { StageTask::Land } else { StageTask::Derive };
+        let derive = if member.is_derived_early { StageTask::Land } else { StageTask::Derive };
         let stage = program.stage * STAGES_PER_LEVEL;
         let stage_tasks = [
             (derives && hosts && !has_broadcast_rows).then(|| (stage - 2, StageTask::Host)),

@@ -126,7 +126,7 @@ impl Verdict {
                 by_sender.entry(sender).or_default().push((id, answer));
             }
         }
-        let mut shuffle = Shuffle::new(members.round, VERDICT_STAGE, BTreeMap::new(), stage_summary, links);
+        let mut shuffle = Shuffle::new(members.round, VERDICT_STAGE, Arc::default(), stage_summary, links);
         for (sender, answers) in by_sender {
             for answers in answers.chunks(ANSWERS_A_MESSAGE) {
                 shuffle.send_to(sender, postcard::to_stdvec(answers).expect("answers are plain data").into(), links);

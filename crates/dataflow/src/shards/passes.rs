@@ -16,10 +16,10 @@ impl Shards {
         if let Some(staged) = self.program.staged.filter(|_| pass.work == Work::Reduce) {
             self.spines[staged.index()].retain(&covered.complement());
         }
-        if self.frontier.is_none() {
+        if self.frontier().is_none() {
             self.built_at = frontier;
         }
-        self.frontier = Some(frontier);
+        self.set_frontier(frontier);
         self.backfills = backfills;
     }
 

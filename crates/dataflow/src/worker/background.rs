@@ -102,7 +102,7 @@ impl Background {
         arrangements: &mut Arrangements,
     ) {
         let mut scheduled = BTreeMap::<ArrangementId, (u64, Time)>::new();
-        for view in arrangements.order() {
+        for view in arrangements.in_order(arrangements.outside_the_tick().map(|(id, _)| id)) {
             let shards = &arrangements[view];
             if shards.view_state != ViewState::Waiting || busy.contains(&view) {
                 continue;
@@ -112,7 +112,7 @@ impl Background {
                 ViewState::Live => Some(now),
                 _ => scheduled.get(input).map(|(_, upper)| *upper),
             };
-            let upper = match (shards.frontier, inputs.iter().map(goal).fold(Some(now), Option::min)) {
+            let upper = match (shards.frontier(), inputs.iter().map(goal).fold(Some(now), Option::min)) {
                 (Some(frontier), _) if !shards.backfills.is_empty() => frontier,
                 (_, Some(goal)) if goal == now => now,
                 (Some(frontier), Some(goal)) if goal > frontier => goal,

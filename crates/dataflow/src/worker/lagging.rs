@@ -24,11 +24,15 @@ const MIN_OUTDATED_HOLD_MS: u64 = 10_000;
 pub(super) struct LaggingHolds(pub SavedTimes);
 
 impl LaggingHolds {
-    /// Forgets the checkpoints before `oldest`, and notes which views are behind the one that is being taken.
-    pub fn follow(&mut self, oldest: Time, target: Option<Time>, arrangements: &Arrangements) {
+    /// Forgets the checkpoints before `oldest`.
+    pub fn forget(&mut self, oldest: Time) {
         self.0.retain(|(checkpoint, _), _| *checkpoint >= oldest);
+    }
+
+    /// Notes which views are behind the checkpoint that is being taken.
+    pub fn follow(&mut self, target: Option<Time>, arrangements: &Arrangements) {
         let Some(target) = target else { return };
-        for (id, shards) in arrangements.iter() {
+        for (id, shards) in arrangements.active() {
             if let Some(time) = shards.needs_history_from().filter(|&time| time < target) {
                 self.add(target, id, time);
             }
@@ -75,13 +79,13 @@ impl Worker {
 
     /// Whether the generation's views lack only their latest changes, so that checkpoints and repair would do well to wait.
     pub fn is_taking_over(&self) -> bool {
-        let is_building = self.arrangements.iter().any(|(_, shards)| shards.backfills.is_building());
+        let is_building = self.arrangements.active().any(|(_, shards)| shards.backfills.is_building());
         let is_rebuilding = self.rounds.as_ref().is_some_and(|rounds| rounds.background.is_rebuilding());
         !is_building && (is_rebuilding || self.is_recovering())
     }
 
     /// Whether a change of owners has taken some view out of the tick, and it has yet to return.
     pub fn is_recovering(&self) -> bool {
-        self.arrangements.iter().any(|(_, shards)| shards.is_recovering())
+        self.arrangements.active().any(|(_, shards)| shards.is_recovering())
     }
 }

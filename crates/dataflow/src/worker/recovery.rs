@@ -145,6 +145,7 @@ impl Recovery {
         let mut recomputations = Vec::new();
         // For each arrangement, the time from which every worker can read it and all that it is made from.
         let mut readable = BTreeMap::new();
+        arrangements.set_live_frontier(start);
         for id in arrangements.order() {
             let [wanted, latest] = [&stage_summary.kept_since, &stage_summary.latest_since]
                 .map(|times| times.get(&id).copied().unwrap_or(Time::MIN));
@@ -184,7 +185,10 @@ impl Recovery {
             let is_current = arrangements[id].is_complete_through(start)
                 && program.inputs.iter().all(|input| arrangements[*input].view_state == ViewState::Live);
             arrangements[id].keeps_pace = keeps_pace || is_current;
-            arrangements[id].view_state = if is_current { ViewState::Live } else { ViewState::Waiting };
+            arrangements[id].view_state = ViewState::Waiting;
+            if is_current {
+                arrangements.make_live(id);
+            }
         }
         recomputations
     }
@@ -197,7 +201,7 @@ fn views(arrangements: &Arrangements) -> Vec<ArrangementId> {
 
 /// A view's broadcast rows lie where its inputs' hot keys say, so it is of no use once an input has been emptied.
 fn inputs_are_built(view: ArrangementId, arrangements: &Arrangements) -> bool {
-    arrangements[view].program.inputs.iter().all(|input| arrangements[*input].frontier.is_some())
+    arrangements[view].program.inputs.iter().all(|input| arrangements[*input].frontier().is_some())
 }
 
 /// Gives a view the agreed `layout`, and those of its own key hashes and of the `offers` that are part of that.
@@ -210,7 +214,7 @@ fn keep(view: &mut Shards, layout: Layout, offers: Vec<Offer>, start: Time) {
         view.cut(layout.frontier, &lost.complement());
         view.built_at = start;
     }
-    view.frontier = Some(layout.frontier);
+    view.set_frontier(layout.frontier);
     view.hot = Arc::new(layout.hot);
     view.backfills = layout.backfills;
 }

@@ -18,8 +18,8 @@ pub(super) struct Reopening {
     round: Round,
     previous: Time,
     phase: Phase,
-    /// The members with which it ended the first time.
-    members: Vec<ArrangementId>,
+    /// The views that had left it when it ended the first time.
+    left_before: BTreeSet<ArrangementId>,
     /// The report that the tick is done, if this worker holds it back.
     withheld: Option<Event>,
 }
@@ -38,8 +38,8 @@ impl Reopening {
         if withheld.is_some() {
             links.reopen(round.members.upper);
         }
-        let members = round.members.all.keys().copied().collect();
-        Reopening { round, previous, phase: Phase::Unasked, members, withheld }
+        let left_before = round.members.left.clone();
+        Reopening { round, previous, phase: Phase::Unasked, left_before, withheld }
     }
 
     pub fn is_unasked(&self) -> bool {
@@ -57,7 +57,7 @@ impl Reopening {
     /// The views that left it once it was reopened. Some workers may have begun the next tick before they heard.
     pub fn left(&self) -> BTreeSet<ArrangementId> {
         assert!(matches!(self.phase, Phase::Unasked | Phase::Over), "a tick has overtaken one that was reopened");
-        self.members.iter().copied().filter(|id| !self.round.members.all.contains_key(id)).collect()
+        &self.round.members.left - &self.left_before
     }
 }
 

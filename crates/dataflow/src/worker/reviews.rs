@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use repr::{ArrangementId, Time};
+use trace::SpineStats;
 
 use crate::hot;
 use crate::round::StageSummary;
@@ -52,8 +53,11 @@ impl Review {
         let mut gathering_bytes = spare_bytes.unwrap_or(usize::MAX) / 2;
         stage_summary.spare_bytes = spare_bytes;
         for (id, shards) in arrangements.iter().filter(|(_, shards)| is_reviewed(shards)) {
+            let SpineStats { stored_bytes: load_bytes, stored_updates, .. } = shards.stats();
+            if shards.hot.is_empty() && stored_updates < tuning.hot_updates && load_bytes < hot::MIN_HOT_BYTES {
+                continue;
+            }
             let rows = arrangements.rows(shards, shards.hot.clone());
-            let load_bytes = shards.stats().stored_bytes;
             if self.workers > 1 {
                 let mut weights = hot::weigh(&rows, load_bytes, self.time, tuning.hot_updates);
                 if let Some(home) = self.cooling.and_then(|_| shards.hot.outgrown(self.workers)) {
@@ -93,7 +97,7 @@ impl Review {
             let moved_bytes = stage_summary.weights.get(&id).map_or(0, |weights| weights.moved_bytes(home));
             spare_bytes.checked_sub(moved_bytes * MOVING_COPIES).map(|left| spare_bytes = left).is_some()
         };
-        for id in arrangements.order() {
+        for id in arrangements.in_order(stage_summary.weights.keys().chain(stage_summary.kept_since.keys()).copied()) {
             let shards = &mut arrangements[id];
             if !(is_reviewed(shards) || shards.program.may_spread && left_late.contains(&id)) {
                 continue;

@@ -80,7 +80,7 @@ pub(super) fn shed<'a>(
     let pass_bytes = if can_spill { work_bytes.saturating_mul(MAX_PASS_FACTOR) } else { 0 };
     let new_bytes = pass_bytes.max(share_bytes / 16);
     let is_new = |id: ArrangementId| {
-        (arrangements[id].frontier.is_none() || arrangements[id].backfills.is_building()) && !rebuilding
+        (arrangements[id].frontier().is_none() || arrangements[id].backfills.is_building()) && !rebuilding
     };
     let fault = |what: String, bytes: usize| {
         let taken = bytes.div_ceil(1 << 20);
@@ -290,7 +290,7 @@ impl Shed {
     /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the stage summary's
     /// faults.
     pub fn hear(&mut self, stage_summary: &StageSummary, previous: Time, plan: &Plan, arrangements: &mut Arrangements) {
-        for id in arrangements.order() {
+        for id in Vec::from_iter(arrangements.outside_the_tick().map(|(id, _)| id)) {
             if has_failed(id, arrangements) {
                 // Reads of these times fail anyway.
                 arrangements[id].set_since(previous);

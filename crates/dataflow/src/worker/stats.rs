@@ -37,8 +37,8 @@ impl Worker {
     /// The arrangements that are outside the tick and have not failed, each with its frontier unless it is being built.
     pub fn lagging_views(&self) -> BTreeMap<ArrangementId, Option<Time>> {
         let failures = self.arrangements.failures();
-        let lagging = self.arrangements.iter().filter(|(_, shards)| shards.view_state != ViewState::Live);
-        lagging
+        self.arrangements
+            .outside_the_tick()
             .filter(|(id, _)| !failures.contains_key(id))
             .map(|(id, shards)| (id, shards.complete_through()))
             .collect()
@@ -64,7 +64,7 @@ impl Worker {
             failure: failures.get(&id).map(|why| why.to_string()),
             computed_updates: shards.computed_updates,
             work_updates: shards.work_updates,
-            built_share: shards.frontier.map_or(0.0, |_| shards.backfills.built_share()),
+            built_share: shards.frontier().map_or(0.0, |_| shards.backfills.built_share()),
         });
         stats.collect()
     }

@@ -32,7 +32,11 @@ pub(super) fn enter_tick(
     let time = tick.members.upper;
     allow(tick, stage_summary.input_updates, base_allowance);
     let mut emptied = BTreeSet::new();
-    for id in arrangements.order() {
+    let graph = arrangements.graph.clone();
+    // Any other view is in the tick already, unless one of these takes it out.
+    let named = stage_summary.faults.keys().copied().filter(|id| arrangements.get(*id).is_some());
+    let mut due = BTreeSet::from_iter(arrangements.active().map(|(id, _)| id).chain(named).map(|id| graph.rank(id)));
+    while let Some((_, id)) = due.pop_first() {
         let program = arrangements[id].program.clone();
         if program.is_table() {
             continue;
@@ -40,6 +44,7 @@ pub(super) fn enter_tick(
         if stage_summary.faults.contains_key(&id) || program.inputs.iter().any(|input| emptied.contains(input)) {
             arrangements.reset(id);
             emptied.insert(id);
+            due.extend(graph.readers(id).all.iter().map(|reader| graph.rank(*reader)));
         }
         let shards = &mut arrangements[id];
         if let Some(why) = stage_summary.faults.get(&id) {
@@ -55,8 +60,9 @@ pub(super) fn enter_tick(
         if wants_in && shards.view_state != ViewState::Live {
             shards.view_state = ViewState::Trying;
         }
-        let has_inputs = program.inputs.iter().all(|input| tick.members.all.contains_key(input));
-        if wants_in && has_inputs && !stage_summary.left.contains(&id) {
+        let has_work = shards.view_state != ViewState::Live || program.follows_the_clock() || shards.hot.moves_at(time);
+        let has_inputs = program.inputs.iter().all(|input| tick.members.has(*input, arrangements));
+        if wants_in && has_work && has_inputs && !tick.members.left.contains(&id) {
             tick.members.add(id, arrangements);
         }
     }
@@ -64,20 +70,21 @@ pub(super) fn enter_tick(
 
 /// Records who finished a tick, and who left it or never got in.
 pub(super) fn leave_tick(tick: &Round, arrangements: &mut Arrangements) {
-    for id in arrangements.order() {
+    let outside = arrangements.outside_the_tick().map(|(id, _)| id);
+    for id in arrangements.in_order(outside.chain(tick.members.left.iter().copied())) {
         let shards = &mut arrangements[id];
-        shards.view_state = match (shards.view_state, tick.members.all.contains_key(&id)) {
+        match (shards.view_state, tick.members.all.contains_key(&id)) {
             (ViewState::Trying, true) => {
                 shards.failure = None;
                 shards.keeps_pace = true;
-                ViewState::Live
+                arrangements.make_live(id);
             }
             (ViewState::Live, false) => {
                 shards.keeps_pace = false;
-                ViewState::Waiting
+                shards.view_state = ViewState::Waiting;
             }
-            (ViewState::Trying, false) => ViewState::Waiting,
-            (view_state, _) => view_state,
-        };
+            (ViewState::Trying, false) => shards.view_state = ViewState::Waiting,
+            _ => {}
+        }
     }
 }

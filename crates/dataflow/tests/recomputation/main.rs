@@ -8,7 +8,7 @@ mod views;
 
 use dataflow::Tuning;
 use simulation::{Outcome, Seen, Simulation, Storm, Weather};
-use views::{KEY_KEEPING_VIEWS, VIEWS, View};
+use views::{KEY_KEEPING_VIEWS, SLICED_VIEWS, VIEWS, View};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -35,7 +35,10 @@ fn run_with(views: &'static [View], weather: Weather) -> Seen {
         let held_history_percent = if seed % 4 == 0 { 50 } else { 5000 };
         // Builds then take one pass, a few, or one for each row.
         let pass_updates = [1_000_000, 20_000, 1_000][seed as usize % 3];
-        let weather = Weather { tuning: Tuning { held_history_percent, pass_updates, ..weather.tuning }, ..weather };
+        // Most commits then look only at what has changed.
+        let tidy_ms = if seed % 5 < 2 { 300 } else { 0 };
+        let tuning = Tuning { held_history_percent, pass_updates, tidy_ms, ..weather.tuning };
+        let weather = Weather { tuning, ..weather };
         Simulation::run(seed, weather, views, if weather.absences { 60 } else { 30 }, &mut seen);
     }
     println!("{seen:?}");
@@ -115,7 +118,7 @@ fn views_are_right_at_every_time_that_is_left_when_snapshots_lack_the_history_th
 #[test]
 fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
     let mut seen = Seen::default();
-    for seed in seeds(32) {
+    for seed in seeds(42) {
         println!("seed {seed}");
         let is_set = |bit: u32| seed >> bit & 1 == 1;
         let tuning = Tuning {
@@ -126,7 +129,7 @@ fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
         };
         let tuning = if is_set(1) { feverish(tuning) } else { tuning };
         let weather = Weather { failures: is_set(2), absences: is_set(2) && is_set(3), new_views: is_set(4), tuning };
-        let views = if seed % 5 == 0 { KEY_KEEPING_VIEWS } else { VIEWS };
+        let views = [KEY_KEEPING_VIEWS, VIEWS, VIEWS, VIEWS, VIEWS, SLICED_VIEWS, SLICED_VIEWS][seed as usize % 7];
         for is_tight in [false, true] {
             Simulation::run_with_shortages(seed, weather, is_tight, views, &mut seen);
         }
@@ -208,5 +211,20 @@ fn reopened_ticks_stay_right_through_failures_new_views_and_hot_keys() {
     for tuning in [tight(), feverish(tight()), feverish(Tuning::default())] {
         let seen = run_with(KEY_KEEPING_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
         assert!(seen.reopened > 0);
+    }
+}
+
+#[test]
+fn sliced_and_idle_views_are_right() {
+    for tuning in [Tuning::default(), Tuning { allowance_updates: 1_500, ..Tuning::default() }] {
+        run_with(SLICED_VIEWS, Weather { failures: false, absences: false, new_views: false, tuning });
+    }
+}
+
+#[test]
+fn sliced_and_idle_views_stay_right_through_failures_new_views_lagging_and_hot_keys() {
+    for tuning in [feverish(Tuning { allowance_updates: 1_500, ..Tuning::default() }), feverish(Tuning::default())] {
+        let seen = run_with(SLICED_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
+        assert!(seen.lagging > 0 && seen.spread > 0);
     }
 }

@@ -1,5 +1,7 @@
 //! Three tables and views that use every operator, each with its answer written in plain Rust.
 
+mod sliced;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,6 +13,8 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use repr::ArrangementId;
 use trace::{ColumnOrder, Schema};
+
+pub use sliced::SLICED_VIEWS;
 
 pub type Row = Vec<Option<i64>>;
 pub type Bag = BTreeMap<Row, i64>;
@@ -31,6 +35,7 @@ pub struct World {
     pub latest: Bag,
 }
 
+#[derive(Clone, Copy)]
 pub struct View {
     pub name: &'static str,
     pub add: fn(&mut Plan) -> Result<ArrangementId, PlanError>,

@@ -4,16 +4,20 @@
 //! evaluated for rows that are dropped first.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use dataflow::{Expression, Flow, Origin, Plan, Reducer};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
 use repr::{ArrangementId, SqlType};
 
 use super::unmaintainable;
 use crate::Result;
 use crate::kernel::Room;
-use crate::scalar::{Column, Columns, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 
 /// Each step drops rows before the next reads its columns. But each also makes the flow deeper, and its users recurse.
 const MAX_FILTER_STEPS: usize = 8;
@@ -168,6 +172,12 @@ impl Rows {
         filters.dedup();
         let schema = self.positional_schema();
         let mut flow = self.base.clone();
+        // A step of several filters would go on to one that can fail with the rows for which another is NULL.
+        if filters.len() <= MAX_FILTER_STEPS || !filters.iter().any(Scalar::can_fail) {
+            for (position, values) in filters.iter().filter_map(demand) {
+                flow = flow.demanding(position, values)?;
+            }
+        }
         for step in self.filter_steps(&mut filters) {
             flow = flow.filter(compile(&build::and(step.iter().cloned()), &schema)?)?;
         }
@@ -197,6 +207,21 @@ impl Rows {
         let fields: Vec<_> = self.base.columns().fields().iter().enumerate().map(field).collect();
         Arc::new(Schema::new(fields))
     }
+}
+
+/// The column and the values of a resolved filter such as `shop = 7` or `shop IN (7, 8)`, if equal values are equal bytes.
+fn demand(filter: &Scalar) -> Option<(usize, ArrayRef)> {
+    let (column, literals) = match filter.as_call()? {
+        (Op::Infix(Operator::Eq), [literal, column]) if literal.as_literal().is_some() => {
+            (column, slice::from_ref(literal))
+        }
+        (Op::Infix(Operator::Eq) | Op::In, [column, literals @ ..]) => (column, literals),
+        _ => return None,
+    };
+    let position = column.as_column().filter(|column| !column.data_type.arrow().is_floating())?.id;
+    let values: Option<Vec<_>> =
+        literals.iter().map(|it| it.as_literal().filter(|it| !it.is_null()).cloned()).collect();
+    Some((position, ScalarValue::iter_to_array(values?).ok()?))
 }
 
 fn compile(resolved: &Scalar, schema: &SchemaRef) -> Result<Expression> {
