@@ -291,6 +291,7 @@ impl Shards {
     /// Whether a tick that changes none of its inputs has nothing to do for it, and nothing to say about it.
     fn is_at_rest(&self) -> bool {
         self.view_state == ViewState::Live
+            && (self.program.is_table() || matches!(self.frontier, Frontier::Shared(_)))
             && self.fault.is_none()
             && self.commits_due == 0
             && self.hot.is_empty()

@@ -37,6 +37,8 @@ const SHAPES: &[(&[u32], &[u32])] = &[
 /// How far `since` lags the committed time.
 const HISTORY_MS: u64 = 400;
 const SHARDS: usize = 12;
+/// Far more than any tick takes. Workers that disagree on a stage would otherwise wait for each other for ever.
+const MAX_ACTS_A_COMMIT: usize = 200_000;
 
 /// What a run does besides ticking.
 #[derive(Clone, Copy)]
@@ -99,6 +101,7 @@ pub struct Simulation<'a> {
     rebuilding: usize,
     absent: Vec<absences::Absent>,
     commits_on_entry: usize,
+    acts_since_commit: usize,
     /// The views that plans are made of.
     definitions: &'static [View],
     plan: Arc<Plan>,
@@ -125,6 +128,7 @@ impl<'a> Simulation<'a> {
             rebuilding: 0,
             absent: Vec::new(),
             commits_on_entry: 0,
+            acts_since_commit: 0,
             definitions,
             plan: Arc::default(),
             views: BTreeMap::new(),
@@ -170,6 +174,8 @@ impl<'a> Simulation<'a> {
         if self.fails_early() {
             return self.new_generation();
         }
+        self.acts_since_commit += 1;
+        assert!(self.acts_since_commit < MAX_ACTS_A_COMMIT, "stuck");
         let ready = self.loading == 0;
         match self.random.random_range(0..100) {
             0 if self.weather.failures && self.random.random_bool(0.15) => self.new_generation(),
@@ -233,6 +239,7 @@ impl<'a> Simulation<'a> {
 
     fn commit(&mut self) {
         let Some(tick) = self.uncommitted.pop_front_if(|tick| tick.done == self.workers.len()) else { return };
+        self.acts_since_commit = 0;
         self.disks.log.extend(tick.batches);
         self.committed.push(tick.world);
         self.seen.commits_in_rebuilds += usize::from(self.rebuilding > 0);
