@@ -52,6 +52,14 @@ pub enum Bug {
     UnawaitedCommit,
     /// A lookup keeps what it read while its time was being confirmed, though that time proved to be later.
     StaleEarlyAnswer,
+    /// Subscribers are told of a time that their view has not reached.
+    OvertakenView,
+    /// A subscriber is given rows that some owners have read beyond a round's end.
+    EarlyRows,
+    /// A relay leaves a subscriber's rows out, and does not say so.
+    SilentOmission,
+    /// A subscriber that joins a feed does not fetch what it has missed.
+    UnfetchedGap,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.

@@ -2,8 +2,7 @@
 //!
 //! This is all that ingest, replication and serving have in common. Each keeps the rest of its state to itself.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -38,10 +37,6 @@ pub struct Progress {
     /// Whether that generation's ticks have begun, which says that every member has rebuilt its shards.
     pub ticking: bool,
     pub committed: Time,
-    /// The last committed time that subscribers are to be shown.
-    pub shown: Time,
-    /// The next such time, if it is open and its views are being computed.
-    pub upcoming: Option<Time>,
     /// What was read of this tick, or of an earlier one, before it had committed may be wrong.
     pub last_reopened: Time,
     pub catalog: Arc<Catalog>,
@@ -57,26 +52,17 @@ pub struct Progress {
 pub struct LocalTopology {
     pub topology: Arc<Topology>,
     pub me: NodeId,
-    /// This one included.
-    pub nodes_on_machine: usize,
-    /// The answers of [`Self::owned_by`]. Polls need the same few too often to search the shards.
-    owned: Arc<Mutex<HashMap<Range<usize>, Arc<HashRanges>>>>,
+    /// The key hashes of each of its workers that has any.
+    pub owned: Arc<BTreeMap<usize, HashRanges>>,
 }
 
 impl LocalTopology {
     pub fn new(topology: Arc<Topology>, me: NodeId) -> Self {
-        let nodes_on_machine =
-            topology.members.iter().filter(|member| member.machine == topology.member(me).machine).count();
-        Self { topology, me, nodes_on_machine, owned: Arc::default() }
-    }
-
-    /// The key hashes that the members at these positions own between them.
-    pub fn owned_by(&self, members: Range<usize>) -> Arc<HashRanges> {
-        let search = |members: &Range<usize>| {
-            let owned = self.topology.shards.iter().filter(|shard| members.contains(&shard.owner.node.index()));
-            Arc::new(owned.map(|shard| shard.range).collect())
-        };
-        self.owned.lock().entry(members).or_insert_with_key(search).clone()
+        let mut owned = BTreeMap::<usize, HashRanges>::new();
+        for shard in topology.shards.iter().filter(|shard| shard.owner.node == me) {
+            owned.entry(shard.owner.worker as usize).or_default().insert(shard.range);
+        }
+        Self { topology, me, owned: Arc::new(owned) }
     }
 }
 
@@ -86,8 +72,6 @@ impl Default for Progress {
             local_topology: None,
             ticking: false,
             committed: Time::MIN,
-            shown: Time::MIN,
-            upcoming: None,
             last_reopened: Time::MIN,
             catalog: Arc::new(Catalog::empty_at(repr::Version::OLDEST)),
             catalog_version: 0,

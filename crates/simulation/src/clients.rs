@@ -7,6 +7,7 @@ mod commits;
 mod keys;
 mod lookups;
 mod staged;
+mod subscribers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
-use node::{Node, Start, Time};
+use node::{Node, Time};
 use parking_lot::Mutex;
 use sql::{Catalog, Result, Scan, Source, SqlState, Statement};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use self::subscribers::{SUBSCRIBERS, Subscriber};
 use crate::context::{self, NodeId, chance, count, draw, ms, pick, up_to};
 use crate::history::{self, History, Insert, PASSING_VIEW, PRODUCERS, RELATIONS, Rows, TABLES, VIEWS};
 use crate::world::World;
@@ -41,9 +43,7 @@ pub struct State {
     pub history: History,
     /// The longest pause between one producer's batches. With none, they only send again what is not acknowledged.
     pub max_pause: Option<Duration>,
-    /// The last complete time that the subscriber has, and its rows then.
-    pub subscribed: Option<(Time, Rows)>,
-    subscribed_to: &'static str,
+    subscribers: Vec<Subscriber>,
     pub has_schema: bool,
     told: keys::Told,
     staged: staged::Told,
@@ -56,7 +56,7 @@ enum Role {
     Producer(usize),
     Inserter,
     Reader,
-    Subscriber,
+    Subscriber(usize),
     Administrator,
     Committer,
     KeyedWriter,
@@ -84,19 +84,14 @@ impl Clients {
         let clients = Self(Arc::new(Mutex::new(State {
             history: History::default(),
             max_pause: Some(max_pause),
-            subscribed: None,
-            subscribed_to: pick(&RELATIONS[..RELATIONS.len() - 1]),
+            subscribers: Subscriber::draw_all(),
             has_schema: false,
             told: keys::Told::default(),
             staged: staged::Told::default(),
             last_read_refusal: None,
         })));
-        for role in (0..PRODUCERS).map(Role::Producer).chain([
-            Role::Inserter,
-            Role::Reader,
-            Role::Subscriber,
-            Role::Administrator,
-        ]) {
+        let numbered = (0..PRODUCERS).map(Role::Producer).chain((0..SUBSCRIBERS).map(Role::Subscriber));
+        for role in numbered.chain([Role::Inserter, Role::Reader, Role::Administrator]) {
             clients.clone().keep_connected(world, role, None);
         }
         if std::env::var_os("SIMULATION_COMMITS").is_some() {
@@ -136,7 +131,7 @@ impl Clients {
                     Role::Producer(producer) => clients.produce(&node, producer).await,
                     Role::Inserter => clients.insert(&node).await,
                     Role::Reader => clients.read_any(&node).await,
-                    Role::Subscriber => clients.subscribe(&node).await,
+                    Role::Subscriber(number) => clients.subscribe(&node, number).await,
                     Role::Administrator => clients.administer(&node).await,
                     Role::Committer => clients.commit(&node).await,
                     Role::Stager => clients.stage_or_check(&node).await,
@@ -280,55 +275,13 @@ impl Clients {
             }
         })
     }
-
-    /// Resumes where the last session ended, unless that is too long ago.
-    async fn subscribe(&self, node: &Node) -> Result<()> {
-        let relation = self.state().subscribed_to;
-        let resumed = self.state().subscribed.clone();
-        let follow = async {
-            let named = node.catalog().await?.relation(relation)?.clone();
-            let start = resumed.as_ref().map_or(Start::Snapshot, |(time, _)| Start::After(*time));
-            let scan = Arc::new(Scan::everything(&named)?);
-            let request = node::Subscribe {
-                scan,
-                named: vec![named],
-                start,
-                merge: false,
-                contact: Some(node::Contact::default()),
-            };
-            let mut changes = node.subscribe(request).await?;
-            let (mut position, mut rows) = resumed.unwrap_or_default();
-            let mut parts = Vec::new();
-            let mut unfinished = None;
-            // A session that was left behind ends in time.
-            for _ in 0..draw(20..200) {
-                let change = changes.try_next().await?.expect("a subscription ends only with an error");
-                let time = change.time;
-                assert!(time > position, "a subscriber was given time {time} after {position}");
-                assert!(*unfinished.get_or_insert(time) == time, "a subscriber was given part of a time");
-                parts.push(change.rows);
-                if change.complete {
-                    each_once(&std::mem::take(&mut parts)).into_iter().for_each(|(row, diff)| {
-                        history::add(&mut rows, row, diff);
-                    });
-                    position = unfinished.take().expect("it has just been set");
-                    self.record(|state| {
-                        state.history.answer(time, relation, rows.clone());
-                        state.subscribed = Some((time, rows.clone()));
-                    });
-                }
-            }
-            Ok::<_, sql::Error>(())
-        };
-        follow.await.inspect_err(|error| {
-            if error.sqlstate == node::OUT_OF_RANGE {
-                self.state().subscribed = None;
-            }
-        })
-    }
 }
 
 impl State {
+    pub fn have_subscribers_reached(&self, time: Time) -> bool {
+        self.subscribers.iter().all(|subscriber| subscriber.has.as_ref().is_some_and(|(has, _)| *has >= time))
+    }
+
     /// Whether a producer has stopped, with every batch acknowledged.
     pub fn is_done(&self, producer: usize) -> bool {
         self.max_pause.is_none() && self.history.acknowledged(producer) == self.history.batches(producer)

@@ -45,9 +45,17 @@ pub struct History {
     inserts: Vec<Insert>,
     /// Those whose clients were told to read for the outcome, and have yet to.
     pub in_doubt: BTreeSet<i64>,
-    answers: Vec<(Time, &'static str, Rows)>,
+    answers: Vec<(Time, &'static str, Filter, Rows)>,
     /// The latest time that any client has been told is complete.
     pub latest: Time,
+}
+
+/// Which rows of a relation an answer has, by the position of a column.
+#[derive(Clone, Copy, Debug)]
+pub enum Filter {
+    None,
+    Values(usize, [i64; 2]),
+    Even(usize),
 }
 
 /// What a client knows of a statement.
@@ -139,9 +147,13 @@ impl History {
     }
 
     pub fn answer(&mut self, time: Time, relation: &'static str, rows: Rows) {
+        self.answer_in_part(time, relation, Filter::None, rows);
+    }
+
+    pub fn answer_in_part(&mut self, time: Time, relation: &'static str, filter: Filter, rows: Rows) {
         digest((time.0, relation, &rows));
         self.latest = self.latest.max(time);
-        self.answers.push((time, relation, rows));
+        self.answers.push((time, relation, filter, rows));
     }
 
     /// Checks every answer. Every batch must have been acknowledged.
@@ -157,18 +169,23 @@ impl History {
 
         let mut batches = batches.into_iter().peekable();
         let mut tables = Tables::default();
-        for (time, relation, rows) in &self.answers {
+        for (time, relation, filter, rows) in &self.answers {
             while let Some((_, producer, updates)) = batches.next_if(|(applied, ..)| applied <= time) {
                 updates.iter().for_each(|(row, diff)| tables.apply(producer, row, *diff));
             }
-            let expected = match *relation {
+            let mut expected = match *relation {
                 "notes" => tables.notes(&self.inserts, *time, rows),
                 _ => tables.compute(relation),
             };
+            expected.retain(|row, _| match *filter {
+                Filter::None => true,
+                Filter::Values(column, values) => values.contains(&row[column]),
+                Filter::Even(column) => row[column] % 2 == 0,
+            });
             if *rows != expected {
                 let mut surplus = rows.clone();
                 expected.into_iter().for_each(|(row, count)| add(&mut surplus, row, -count));
-                panic!("{relation} is wrong at time {time}, by these rows and counts: {surplus:?}");
+                panic!("{relation} is wrong at time {time} with {filter:?}, by these rows and counts: {surplus:?}");
             }
         }
         count("answers checked", self.answers.len() as u64);

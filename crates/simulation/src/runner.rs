@@ -15,7 +15,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 9] = [
+const BUGS: [Bug; 13] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
@@ -25,6 +25,10 @@ const BUGS: [Bug; 9] = [
     Bug::UnawaitedCommit,
     Bug::UnconfirmedLookup,
     Bug::StaleEarlyAnswer,
+    Bug::OvertakenView,
+    Bug::EarlyRows,
+    Bug::SilentOmission,
+    Bug::UnfetchedGap,
 ];
 /// A seed takes well under a second of CPU time, so one that takes this much is in an endless loop.
 const MAX_CPU_SECONDS: u64 = 120;

@@ -442,14 +442,14 @@ impl Scenario {
         }
     }
 
-    /// Also waits for the subscriber to catch up. Gives the refusal, if there is one.
+    /// Also waits for the subscribers to catch up. Gives the refusal, if there is one.
     fn try_to_read_everything(&mut self, node: NodeId, mut look: impl FnMut(&Self)) -> Option<String> {
         let end = self.clients.state().history.latest;
         let reads = self.clients.read_everything(&mut self.world, node);
         self.run_while(|scenario| {
             look(scenario);
-            let is_behind = scenario.clients.state().subscribed.as_ref().is_none_or(|(time, _)| *time < end);
-            (is_behind || !reads.is_finished()).then(|| "a reader or the subscriber is not answered".to_owned())
+            let is_behind = !scenario.clients.state().have_subscribers_reached(end);
+            (is_behind || !reads.is_finished()).then(|| "a reader or a subscriber is not answered".to_owned())
         });
         self.clients.state().last_read_refusal.take()
     }

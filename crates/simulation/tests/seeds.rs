@@ -127,6 +127,26 @@ mod planted {
     }
 
     #[test]
+    fn a_subscriber_that_is_told_of_a_time_before_its_view_has_it_is_caught() {
+        is_caught("OvertakenView");
+    }
+
+    #[test]
+    fn pushed_rows_from_beyond_their_round_are_caught() {
+        is_caught("EarlyRows");
+    }
+
+    #[test]
+    fn pushed_rows_that_are_left_out_in_silence_are_caught() {
+        is_caught("SilentOmission");
+    }
+
+    #[test]
+    fn a_subscriber_that_joins_a_feed_and_skips_what_it_has_missed_is_caught() {
+        is_caught("UnfetchedGap");
+    }
+
+    #[test]
     fn a_voter_that_confirms_a_deposed_coordinator_is_caught() {
         is_caught_with("UncheckedVote", &[("SIMULATION_LOOKUPS", "1")]);
     }

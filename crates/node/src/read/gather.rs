@@ -24,8 +24,10 @@ use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
 use super::parts::{Attempt, Part};
-use super::protocol::{FETCH, Fetch, Pass, Rows, Span, Spines, Subject, Want, homes};
+use super::protocol::{FETCH, Fetch, Pass, RELAY, Rows, Span, Spines, Subject, Want, homes};
+use super::relay::{Asked, asked_for};
 use super::ticks;
+use crate::core::LocalTopology;
 use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
 use crate::memory::Mark;
@@ -42,7 +44,7 @@ const INDEX_CHECK_SPACING: Duration = Duration::from_millis(50);
 /// One that is built is worth a wait, since a crowd of scans in its place would only put it further behind.
 const MAX_TRAILING_INDEX_WAIT: Duration = Duration::from_secs(3);
 /// Ticks don't use every link, so one to an owner that can't be dialled for this long is reported as broken.
-const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
+pub const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
 /// A lookup of more keys than this asks every owner. To route a key costs more than for each to pass it over.
 const MAX_ROUTED_KEYS: usize = 1_000;
 /// How many owners stream to one reader at a time.
@@ -57,16 +59,19 @@ const MAX_HELD_BYTES: usize = 2 * STEP_BYTES;
 const MAX_FRESH_STARTS: usize = 8;
 
 /// Owners run ahead of a scan, and what they have sent waits on this node. A crowd of scans would fill it with that.
-#[derive(Default)]
-struct InFlight {
+pub struct InFlight {
     received_bytes: usize,
     largest_step_bytes: usize,
     memory: Kept,
 }
 
 impl InFlight {
+    pub fn new() -> Self {
+        Self { received_bytes: 0, largest_step_bytes: 0, memory: Kept::in_transit() }
+    }
+
     /// Charges for what `owners` may send after a step of `step_bytes`: their credit, and one more step each.
-    async fn charge(&mut self, owners: usize, step_bytes: usize) -> Result<()> {
+    pub async fn charge(&mut self, owners: usize, step_bytes: usize) -> Result<()> {
         self.received_bytes = self.received_bytes.saturating_add(step_bytes);
         self.largest_step_bytes = self.largest_step_bytes.max(step_bytes);
         let max_bytes = owners.min(OWNERS_AT_ONCE) * (STREAM_CREDIT_BYTES + self.largest_step_bytes);
@@ -264,7 +269,10 @@ impl Serving {
             let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
             let question = |span, want| Question { arrangement, name: name.clone(), span, want };
             if !scan.fallible().is_empty() {
-                let errors = question(Span::contents(span.through), Want::NoErrors);
+                let errors = match scan.has_times() {
+                    true => question(span, Want::NeverErrors),
+                    false => question(Span::contents(span.through), Want::NoErrors),
+                };
                 serving.clone().ask_owners(errors, only(dataflow::error_key_hash())).try_collect::<Vec<_>>().await?;
             }
             // Most scans meet no hot key, so that is tried first. All owners agree, and say so before any row.
@@ -272,7 +280,7 @@ impl Serving {
             // A row that moves comes from two owners. If there are too many to add up at once, it takes several passes.
             let mut hashes = HashRange::ALL;
             let mut starting = None;
-            let mut in_flight = InFlight { memory: Kept::in_transit(), ..InFlight::default() };
+            let mut in_flight = InFlight::new();
             let members = serving.core.progress.borrow().local_topology.as_ref().map_or(1, |local_topology| local_topology.topology.members.len());
             if scan.keys().is_none() {
                 let memory = &serving.memory;
@@ -441,18 +449,25 @@ impl Serving {
     ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
             let (mut failing_since, mut earlier) = (None, None);
+            // Other reads are many and short, or send few of the rows that they go through.
+            let may_be_relayed = question.span.after.is_some() && uncounted != Uncounted::HoldOrAskInOrder;
+            let relayed = may_be_relayed.then(|| key_hashes.clone());
+            let mut turn = 0;
             let mut parts = Vec::from_iter((!key_hashes.is_empty()).then(|| Part::whole(key_hashes)));
             while !parts.is_empty() {
-                let topology = match failing_since {
-                    Some(since) => self.core.serving_again(since).await?.topology,
-                    None => self.core.serving().await?.topology,
+                let LocalTopology { topology, me, .. } = match failing_since {
+                    Some(since) => self.core.serving_again(since).await?,
+                    None => self.core.serving().await?,
                 };
                 let earlier = *earlier.get_or_insert_with(deadline::waited);
-                let shards_in = |range| topology.shards_in(range).iter().map(|shard| (shard.range, shard.owner.node));
+                let relays = relayed.as_ref().map(|key_hashes| asked_for(&topology, key_hashes, me.index() + turn));
+                turn += 1;
+                let asked = |node| relays.as_ref().and_then(|it| it.get(&node).copied()).unwrap_or(Asked { node, is_relay: false });
+                let shards_in = |range| topology.shards_in(range).iter().map(|shard| (shard.range, asked(shard.owner.node)));
                 let attempts = Vec::from_iter(parts.drain(..).flat_map(|part| part.attempts(shards_in)));
                 let (generation, since) = (topology.generation, failing_since);
-                let ask = |(node, attempt)| {
-                    let owner = topology.member(node).address.clone();
+                let ask = |(Asked { node, is_relay }, attempt)| {
+                    let owner = (topology.member(node).address.clone(), is_relay);
                     self.clone().ask_owner(generation, owner, attempt, question.clone(), since, uncounted)
                 };
                 let mut answers = stream::iter(attempts).flat_map_unordered(OWNERS_AT_ONCE, ask);
@@ -482,7 +497,7 @@ impl Serving {
     fn ask_owner(
         self: Arc<Self>,
         generation: Generation,
-        owner: Address,
+        (owner, is_relay): (Address, bool),
         mut attempt: Attempt,
         Question { arrangement, name, span, want }: Question,
         failing_since: Option<Instant>,
@@ -501,7 +516,7 @@ impl Serving {
             let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, want };
             let (mut has_sent_rows, mut heard, mut last_heard) = (false, false, Instant::now());
             let (mut held, mut uncounted_bytes) = (Vec::new(), 0);
-            let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
+            let mut items = self.network.stream(&owner, if is_relay { RELAY } else { FETCH }, &fetch, OWNER_TIMEOUT);
             let began = failing_since.unwrap_or(last_heard);
             let link_failed = |error: &exchange::Error| {
                 if began.elapsed() >= MAX_UNREACHABLE && matches!(error, exchange::Error::Unreachable { .. }) {

@@ -5,11 +5,8 @@
 //! so an answer is right whichever generation gives it.
 
 mod absence;
-mod bundle;
-mod changes;
 pub(crate) mod consolidate;
 mod durable;
-mod feed;
 mod gather;
 mod holds;
 mod lanes;
@@ -17,15 +14,13 @@ mod lookup;
 mod owner;
 mod parts;
 mod protocol;
-mod registry;
+mod push;
 mod relay;
 mod selection;
 mod sieve;
-mod slices;
 mod snapshots;
 mod stalls;
 mod starts;
-mod stretches;
 mod subscribe;
 pub(crate) mod ticks;
 mod timeline;
@@ -42,7 +37,6 @@ use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use tokio::sync::Semaphore;
 
 pub use durable::RELEASED;
-pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
 pub use lookup::ReadPoint;
@@ -53,9 +47,6 @@ use crate::core::Core;
 use crate::errors::OUT_OF_RANGE;
 use crate::memory::Memory;
 use crate::workers::Workers;
-
-/// Subscribers' decoded scans may take one part in this many of the node's memory.
-const REGISTRY_SHARE: u64 = 16;
 
 /// This node's readers, and its answers to those of other nodes.
 pub(crate) struct Serving {
@@ -71,9 +62,7 @@ pub(crate) struct Serving {
     positions: durable::Positions,
     lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
-    feeds: feed::Feeds,
-    relay: relay::Relay,
-    registry: registry::Registry,
+    push: push::Push,
     shared_passes: snapshots::SharedPasses,
     subscribers: AtomicUsize,
 }
@@ -92,9 +81,7 @@ impl Serving {
             positions: Default::default(),
             lookups: Default::default(),
             recent_ticks: Default::default(),
-            feeds: Default::default(),
-            relay: Default::default(),
-            registry: registry::Registry::new((memory.limit_bytes() / REGISTRY_SHARE) as usize),
+            push: push::Push::new(memory.limit_bytes()),
             shared_passes: Default::default(),
             subscribers: AtomicUsize::new(0),
             core,
@@ -104,6 +91,7 @@ impl Serving {
         });
         lookup::serve(&serving);
         owner::serve(&serving);
+        push::serve(&serving);
         absence::serve(&serving);
         durable::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());

@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use bytes::Bytes;
 use dataflow::{Piece, Reader};
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{Stream, StreamExt};
 use repr::{ArrangementId, HashRanges, Time};
 use sql::budget::{Budget, Kept, refusable};
 use sql::{Error, Result, Scan};
@@ -22,14 +22,13 @@ use tokio::time::timeout;
 use trace::{Unreadable, Updates};
 
 use super::Serving;
-use super::bundle::Bundle;
 use super::lanes::Pieces;
-use super::protocol::{FETCH, Fetch, POLL, Packed, Pass, RowCounts, Rows, Span, Spines, Subject, Want};
+use super::protocol::{FETCH, Fetch, Packed, Pass, RELAY, RowCounts, Rows, Span, Spines, Subject, Want};
 use super::snapshots::SharedRows;
 use super::stalls::pieces;
 use super::ticks;
 use crate::core::{LocalTopology, blocking};
-use crate::errors::{OUT_OF_RANGE, dropped, from_trace, restore_unfinished, too_old, unavailable};
+use crate::errors::{OUT_OF_RANGE, dropped, failed_meanwhile, from_trace, restore_unfinished, too_old, unavailable};
 use crate::memory::spill::Loan;
 use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 use crate::write::saved;
@@ -51,11 +50,9 @@ const MAX_COUNTED_KEYS: usize = 64;
 const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 
 pub fn serve(serving: &Arc<Serving>) {
-    let (fetching, polling) = (serving.clone(), serving.clone());
+    let (fetching, relaying) = (serving.clone(), serving.clone());
     serving.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
-    serving.network.serve(POLL, move |_, poll| {
-        polling.clone().answer_poll(poll).map(|answers| answers?.map(Bundle::of).transpose())
-    });
+    serving.network.serve_stream(RELAY, move |_, fetch| relaying.clone().relay_fetch(fetch));
 }
 
 impl Serving {
@@ -157,6 +154,12 @@ impl Serving {
                         read_chunks(move || check_errors(&readers, &name, span.through)).await?;
                     }
                 }
+                Want::NeverErrors => {
+                    if readers.iter().any(|(reader, _)| reader.has_had_errors()) {
+                        let name = subject.name.clone();
+                        read_chunks(move || check_past_errors(&readers, &name, span)).await?;
+                    }
+                }
                 Want::FailingRow => {
                     let find = move || Ok(readers.iter().find_map(|(reader, _)| reader.failing_row_at(span.through)));
                     yield Some(Rows::FailingRow(read_chunks(find).await?));
@@ -235,6 +238,12 @@ pub(super) fn check_history(readers: &[(Reader, HashRanges)], oldest: Time) -> R
 pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: Time) -> Result<()> {
     let error = readers.iter().find_map(|(reader, _)| reader.error_at(time));
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
+}
+
+fn check_past_errors(readers: &[(Reader, HashRanges)], view: &str, span: Span) -> Result<()> {
+    check_errors(readers, view, span.through)?;
+    let error = readers.iter().find_map(|(reader, _)| reader.error_between(span.oldest(), span.through));
+    error.map_or(Ok(()), |text| Err(failed_meanwhile(span.oldest(), &Error::from_error_row(view, &text))))
 }
 
 /// What a scan may use until it has given its last row.

@@ -1,7 +1,6 @@
 //! What a reader's node asks of the owners, and what they answer.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
@@ -9,22 +8,18 @@ use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use dataflow::{HotKeys, Piece, Reader};
-use exchange::{Call, Streaming};
+use exchange::Streaming;
 use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use sql::{Error, Result, Scan};
 use trace::{Read, Schema};
 
-use super::bundle::Bundle;
 use crate::errors::from_trace;
 use crate::write::saved::Saved;
 
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
-pub const POLL: Call<Poll, Result<Option<Bundle>>> = Call::bulk("node.poll");
-
-/// The most that one owner's answer to a poll carries, for all its scans together.
-pub const POLL_BYTES: usize = 16 << 20;
+/// The same of a node that passes it on to the owners.
+pub const RELAY: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.relay");
 
 /// An arrangement's contents at `through`, or its changes since `after`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +85,7 @@ pub struct Subject {
 }
 
 /// Answered by a stream. An item without rows only says that the owner is alive.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub subject: Subject,
     /// What the asker believes the other node to own.
@@ -118,6 +113,8 @@ pub enum Want {
     LastNumbers,
     /// One of the rows that make it fail, if one can be named.
     FailingRow,
+    /// As [`Self::NoErrors`], at every time of the span.
+    NeverErrors,
 }
 
 /// Which of an arrangement's rows are wanted. Those of one spine are given in batch order.
@@ -160,38 +157,6 @@ pub enum Rows {
     FailingRow(Option<dataflow::FailingRow>),
     /// Scanned rows, after which another owner could go on. See [`super::parts`].
     Counted(Packed, RowCounts),
-}
-
-/// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the
-/// arrangement is not yet complete through `through`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Poll {
-    pub subject: Subject,
-    /// The positions of the members whose changes are wanted, in the subject's generation.
-    pub members: Range<usize>,
-    pub through: Time,
-    pub asks: Vec<Ask>,
-}
-
-/// Names an encoded scan. Not even a user who tries can find two with one name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ScanDigest([u8; 32]);
-
-impl ScanDigest {
-    pub fn of(scan: &[u8]) -> Self {
-        Self(Sha256::digest(scan).into())
-    }
-}
-
-/// The changes to a scan after a time.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ask {
-    pub digest: ScanDigest,
-    /// Encoded. It is sent only once some owner has said that it does not know the digest.
-    pub scan: Option<Bytes>,
-    /// Where the scan can find rows.
-    pub key_hashes: HashRanges,
-    pub after: Time,
 }
 
 /// A record batch as bytes.
@@ -237,11 +202,6 @@ mod tests {
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {
-        samples::Samples::default()
-            .of::<Fetch>("fetch")
-            .of::<Result<Option<Rows>>>("rows")
-            .of::<Poll>("poll")
-            .of::<Bundle>("bundle")
-            .assert_unchanged("reads");
+        samples::Samples::default().of::<Fetch>("fetch").of::<Result<Option<Rows>>>("rows").assert_unchanged("reads");
     }
 }

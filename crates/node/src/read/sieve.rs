@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::ArrayRef;
+use serde::{Deserialize, Serialize};
 use sql::Scan;
 use trace::{Column, Schema};
 
@@ -13,6 +14,7 @@ use trace::{Column, Schema};
 const PREFIXES_A_VALUE: usize = 32;
 
 /// Some columns of an arrangement, and the hash of each combination of values that a scan's rows can have there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Needles {
     columns: Vec<usize>,
     /// Distinct.
@@ -44,9 +46,13 @@ impl Needles {
         Some(Self { columns, hashes })
     }
 
-    /// What they take in a sieve.
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// What they take, here and in a sieve.
     pub fn size_bytes(&self) -> usize {
-        self.hashes.len() * size_of::<(u64, u64)>()
+        self.hashes.len() * (size_of::<u64>() + size_of::<(u64, u64)>())
     }
 }
 
@@ -57,14 +63,6 @@ impl Sieve {
             self.0.entry(columns).or_default().wanted.extend(hashes.into_iter().map(|hash| (hash, scan)));
         }
         self.0.values_mut().for_each(WantedValues::reindex);
-    }
-
-    pub fn retain(&mut self, keeps: impl Fn(u64) -> bool) {
-        self.0.retain(|_, values| {
-            values.wanted.retain(|(_, scan)| keeps(*scan));
-            values.reindex();
-            !values.wanted.is_empty()
-        });
     }
 
     /// Those that [`Self::sift`] needs. They may repeat.
@@ -143,7 +141,7 @@ mod tests {
     }
 
     #[test]
-    fn each_of_many_scans_that_come_and_go_gets_its_own_rows() {
+    fn each_of_many_scans_gets_its_own_rows() {
         let column_of = |scan: u64| scan as usize % 2;
         let values_of = |scan: u64| [scan as i64 / 4 * 3, 700 + scan as i64 % 50];
         let needles = |scan| {
@@ -151,8 +149,7 @@ mod tests {
             (scan, Needles::new(vec![column_of(scan)], &[values]).unwrap())
         };
         let mut sieve = Sieve::default();
-        sieve.extend((0..600).map(needles));
-        sieve.retain(|scan| scan >= 200);
+        sieve.extend((200..600).map(needles));
         sieve.extend((600..900).map(needles));
 
         let value_at = |column: usize, row: u32| i64::from(row) * 7 % (1000 + column as i64);

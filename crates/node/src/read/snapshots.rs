@@ -21,10 +21,8 @@ use tokio::sync::oneshot;
 use trace::Read;
 
 use super::Serving;
-use super::bundle::{Changed, Polled};
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, check_history, read_chunks};
-use super::registry::SiftedScan;
 use super::selection::{Selection, select_for_all};
 use super::sieve::{Needles, Sieve};
 use crate::memory::Mark;
@@ -109,12 +107,7 @@ fn pass(sharers: Vec<Sharer>, room_bytes: usize) -> Result<()> {
     let mut replies = Vec::new();
     for (number, Sharer { scan, needles, time, reply, .. }) in (0..).zip(sharers.into_iter().filter(can_share)) {
         all_needles.push((number, needles));
-        selections.push(Selection::new(
-            SiftedScan { scan, number: Some(number), is_deferred: false },
-            time,
-            MAX_SCAN_TIME,
-            &room_bytes,
-        ));
+        selections.push(Selection::new(scan, time, MAX_SCAN_TIME, &room_bytes));
         replies.push((time, reply));
     }
     let Some(first) = replies.iter().map(|(time, _)| *time).min() else { return Ok(()) };
@@ -123,9 +116,8 @@ fn pass(sharers: Vec<Sharer>, room_bytes: usize) -> Result<()> {
     select_for_all(&readers, Read::history(first, last), &sieve, &mut selections)?;
 
     for (selection, (time, reply)) in selections.into_iter().zip(replies) {
-        let scan = selection.scan.scan.clone();
-        let Polled::Changed(selected) = selection.into_answer() else { continue };
-        let Changed { mut rows, size_bytes } = selected.finish(&scan)?;
+        let scan = selection.scan.clone();
+        let Some((mut rows, size_bytes)) = selection.into_rows() else { continue };
         // Nobody could go on in the middle of these rows, so they must be few enough for the asker to await them all.
         if size_bytes > STEP_BYTES {
             continue;

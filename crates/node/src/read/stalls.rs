@@ -32,7 +32,7 @@ struct Watched {
     away_since: Option<Instant>,
 }
 
-/// `rows` in batches of about a step's size. They are copies, since a slice would keep all of a poll's answer alive.
+/// `rows` in batches of about a step's size. They are copies, since a slice would keep all of a round's rows alive.
 pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     let is_small = rows.get_array_memory_size() <= STEP_BYTES;
     let mut piece_rows = rows.num_rows().max(1);

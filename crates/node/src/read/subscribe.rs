@@ -1,7 +1,7 @@
 //! A subscription: the contents at one committed time, then each later change at its own time.
 //!
-//! Changes are fetched a stretch of ticks at a time. A subscriber is given each tick of it that changed its rows, and the last
-//! in any case. One that asks to merge is given only the last, with the net changes.
+//! Changes are [pushed](super::push), or else fetched, a stretch of ticks at a time. A subscriber is given each tick of it that
+//! changed its rows, and the last in any case. One that asks to merge is given only the last, with the net changes.
 //!
 //! Each stretch begins where the last one ended, so there is no gap and no repeat, and the subscriber's position is
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
@@ -15,34 +15,25 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use repr::{HashRange, HashRanges, Time, Versions};
-use sql::{Relation, Result, Scan, SqlState};
+use repr::{Time, Versions};
+use sql::{Relation, Result, Scan};
 
 use super::Serving;
-use super::bundle::Changed;
 use super::consolidate::consolidate;
-use super::feed::{Interest, News};
-use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
-use super::protocol::{Pass, ScanDigest, Span};
-use super::relay::FAN_OUT;
-use super::stalls::{must_give_way, pieces, unless_stalled};
-use super::stretches::Stretches;
+use super::protocol::{Pass, Span};
+use super::push::{Follower, News};
+use super::stalls::{must_give_way, unless_stalled};
 use super::timeline::{TimeChanges, Timeline, without_times};
 use super::versions;
 use crate::core::Progress;
 use crate::deadline;
 use crate::errors::{never_committed, other_evaluator, query_changed};
 
-/// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
-const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
-/// Every poll says where a subscriber's keys are, unless they are more than this. All owners are then asked.
-const MAX_ROUTED_KEYS: usize = 8;
 /// One subscriber's rows may take one part in this many of the node's memory while they are sorted by time,
 const SORTING_SHARE: u64 = 32;
 /// and no more than this.
@@ -101,19 +92,18 @@ struct Subscription {
     alike_in: Versions,
     /// Whether its relation can have changes between two ticks.
     follows_the_clock: bool,
-    /// Reads the relation itself. Only its history is held.
-    direct: Route,
-    /// Asks fewer owners for the same rows.
-    indexed: Option<Route>,
+    route: Route,
     hold: Arc<Hold>,
     contact: Option<Contact>,
 }
 
-/// One way to a subscription's rows.
+/// The ways to a subscription's rows. Both scans have times, unless it merges.
 struct Route {
-    scan: Arc<Scan>,
-    interest: Arc<Interest>,
-    stretches: Stretches,
+    /// Reads the relation itself. Only its history is held, and its changes pushed.
+    direct: Arc<Scan>,
+    /// May read an index, and so fetch from fewer owners.
+    planned: Arc<Scan>,
+    follower: Follower,
 }
 
 impl Drop for Subscription {
@@ -161,8 +151,8 @@ impl Serving {
         if matches!(start, Start::After(_)) && position <= evaluator_changed && !scan.evaluates_nothing() {
             return Err(other_evaluator(position));
         }
-        let (direct, indexed) = Route::both(self, &scan, merge)?;
-        let arrangement = direct.scan.arrangement();
+        let route = Route::new(self, &scan, merge, position)?;
+        let arrangement = route.direct.arrangement();
         if position != latest && !self.recent_ticks.contains(position) {
             let last_tick = self.tick_at(position).await?;
             if last_tick != position {
@@ -170,7 +160,7 @@ impl Serving {
             }
         }
         if position != latest && self.seems_gone(arrangement, position).await? {
-            self.check_readable(&direct.scan, Span::changes(position, latest)).await?;
+            self.check_readable(&route.direct, Span::changes(position, latest)).await?;
         }
 
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
@@ -184,8 +174,7 @@ impl Serving {
             scan,
             alike_in,
             follows_the_clock,
-            direct,
-            indexed,
+            route,
             hold,
             contact,
         };
@@ -199,71 +188,14 @@ impl Serving {
 }
 
 impl Route {
-    /// The direct one, and that through an index.
-    fn both(serving: &Serving, scan: &Arc<Scan>, merge: bool) -> Result<(Self, Option<Self>)> {
-        let polled = if merge { scan.clone() } else { Arc::new(scan.with_times()?) };
-        let direct = if polled.uses_index() { Arc::new(polled.without_index()?) } else { polled.clone() };
-        let direct = Route::new(serving, direct)?;
-        // The index may have been dropped since the scan was planned.
-        let indexed = if polled.uses_index() { Route::new(serving, polled).ok() } else { None };
-        Ok((direct, indexed))
+    fn new(serving: &Arc<Serving>, scan: &Arc<Scan>, merge: bool, position: Time) -> Result<Self> {
+        let planned = if merge { scan.clone() } else { Arc::new(scan.with_times()?) };
+        let direct = if planned.uses_index() { Arc::new(planned.without_index()?) } else { planned.clone() };
+        Ok(Self { follower: Follower::new(serving, &direct, position)?, direct, planned })
     }
 
-    fn new(serving: &Serving, scan: Arc<Scan>) -> Result<Self> {
-        let mut key_hashes = serving.key_hashes_of(&scan)?;
-        // Only the owner of the error rows knows of a time at which the view failed.
-        if scan.has_times() && !scan.fallible().is_empty() {
-            key_hashes.insert(HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash()));
-        }
-        if key_hashes.ranges().len() > MAX_ROUTED_KEYS {
-            key_hashes = HashRanges::all();
-        }
-        let encoded = scan.encode()?;
-        let interest = Interest {
-            arrangement: scan.arrangement(),
-            name: scan.relation().name.clone(),
-            digest: ScanDigest::of(&encoded),
-            scan: encoded.into(),
-            key_hashes,
-        };
-        Ok(Self { scan, interest: Arc::new(interest), stretches: Stretches::default() })
-    }
-
-    /// Also gives the scan that the news are of.
-    async fn news(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(News, Arc<Scan>)> {
-        loop {
-            let shown = serving.core.progress.borrow().shown;
-            let missed = if self.stretches.is_behind() { self.ticks(serving, after, shown).await? } else { Vec::new() };
-            let (news, ticks) = match self.stretches.next(&missed) {
-                Some(stretch @ [.., through]) => {
-                    self.stretches.note_fit(stretch.len());
-                    let span = Span::changes(after, *through);
-                    (Box::pin(serving.past_news(&mut self.interest, &self.scan, span)).await?, Some(stretch.len()))
-                }
-                _ => (serving.news(&mut self.interest, &self.scan, after).await?, None),
-            };
-            if news.rows.is_some() {
-                return Ok((news, self.scan.clone()));
-            }
-            let ticks = match ticks {
-                Some(ticks) => ticks,
-                None => self.ticks(serving, after, news.span.through).await?.len(),
-            };
-            if !self.stretches.note_overflow(ticks) {
-                let span = Span::changes(news.span.oldest(), news.span.through.max(shown));
-                return Ok((News { span, rows: None }, self.scan.clone()));
-            }
-        }
-    }
-
-    /// The ticks by which changes are worth cutting. A small cluster's owners are all asked at once in any case, and a
-    /// subscriber that merges has less to be told of a long span than of its parts.
-    async fn ticks(&self, serving: &Arc<Serving>, after: Time, through: Time) -> Result<Vec<Time>> {
-        let members = serving.core.progress.borrow().local_topology.as_ref().map(|it| it.topology.members.len());
-        if members.is_some_and(|members| members <= FAN_OUT) || !self.scan.has_times() || through <= after {
-            return Ok(Vec::new());
-        }
-        serving.ticks_between(after, through).await
+    fn merges(&self) -> bool {
+        !self.direct.has_times()
     }
 }
 
@@ -282,7 +214,8 @@ impl Subscription {
             loop {
                 let hold = self.hold.clone();
                 hold.advance(position);
-                let (news, scan) = hold.while_prompt(self.news_of_version(position)).await?;
+                let merges = self.route.merges();
+                let news = hold.while_prompt(self.route.follower.news(position, merges)).await?;
                 let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let (catalog, committed) = {
@@ -298,8 +231,8 @@ impl Subscription {
                 let leap = [passed_over, retired.map(|time| time..time)].into_iter().flatten().min_by_key(|it| it.start);
                 let switch = leap.as_ref().map(|leap| leap.start);
                 catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
-                if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {
-                    let mut times = hold.during(self.times(scan, news, switch)).await?;
+                if news.rows.as_ref().is_none_or(|pushed| !pushed.is_empty()) {
+                    let mut times = hold.during(self.times(news, switch)).await?;
                     while let Some(changes) = hold.during(times.try_next()).await?.filter(|it| switch.is_none_or(|time| it.time < time)) {
                         let after = std::mem::replace(&mut position, changes.time);
                         assert!(after < position && position <= through, "{position} is not in ({after}, {through}]");
@@ -345,48 +278,24 @@ impl Subscription {
     fn switch(&mut self, catalog: &sql::Catalog, time: Time) -> Result<()> {
         (self.scan, self.named) = versions::at_time(catalog, &self.scan, &self.named, time)?;
         (self.on_version)(catalog, &self.named, time);
-        (self.direct, self.indexed) = Route::both(&self.serving, &self.scan, !self.direct.scan.has_times())?;
-        let arrangement = self.direct.scan.arrangement();
+        self.route = Route::new(&self.serving, &self.scan, self.route.merges(), time)?;
+        let arrangement = self.route.direct.arrangement();
         self.follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         self.hold = self.serving.holds.hold_for_subscriber(arrangement, time, self.contact.clone());
         Ok(())
     }
 
-    /// A retired view is still computed, from inputs of which some stand still, and may fail for that. So its failure says
-    /// nothing of the times before its end, and those are left to be fetched.
-    async fn news_of_version(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
-        self.news(after).await.or_else(|error| {
-            let progress = self.serving.core.progress.borrow();
-            let end = versions::retired_at(&progress.catalog, self.scan.relation());
-            let end = end.filter(|end| *end <= progress.committed).ok_or(error)?;
-            Ok((News { span: Span::changes(after, end), rows: None }, self.direct.scan.clone()))
-        })
-    }
-
-    async fn news(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
-        if let Some(indexed) = &mut self.indexed {
-            match tokio::time::timeout(MAX_INDEX_WAIT, indexed.news(&self.serving, after)).await {
-                Ok(Err(error)) if error.sqlstate == SqlState::UNDEFINED_TABLE => self.indexed = None,
-                Ok(Err(error)) if may_be_the_index(&error) => {}
-                Ok(outcome) => return outcome,
-                Err(_late) => {}
-            }
-        }
-        self.direct.news(&self.serving, after).await
-    }
-
-    /// The `news` of `scan`, in the order of their times. A time without changes may be left out, as may any from `end` on.
-    async fn times(
-        &self,
-        scan: Arc<Scan>,
-        news: News,
-        end: Option<Time>,
-    ) -> Result<BoxStream<'static, Result<TimeChanges>>> {
+    /// The `news`, in the order of their times. A time without changes may be left out, as may any from `end` on.
+    async fn times(&self, news: News, end: Option<Time>) -> Result<BoxStream<'static, Result<TimeChanges>>> {
+        let scan = self.route.planned.clone();
         let News { mut span, rows } = news;
         let after = span.oldest();
-        if let Some(end) = end.filter(|_| rows.is_none()) {
+        // A retired view is still computed, from inputs of which some stand still, and its rows may fail for that.
+        let rows = rows.filter(|_| end.is_none());
+        if let Some(end) = end {
             // A subscriber that merges gets all that it lacks with the switch.
-            let ticks = if scan.has_times() { self.serving.ticks_between(after, end).await? } else { Vec::new() };
+            let has_ticks = scan.has_times() && after < end;
+            let ticks = if has_ticks { self.serving.ticks_between(after, end).await? } else { Vec::new() };
             let Some(last) = ticks.into_iter().filter(|tick| *tick < end).max() else {
                 return Ok(stream::empty().boxed());
             };
@@ -394,19 +303,21 @@ impl Subscription {
         }
         let through = span.through;
         let serving = self.serving.clone();
+        let is_one_tick = serving.recent_ticks.between(after, through).is_some_and(|ticks| ticks == [through]);
+        let is_one_time = is_one_tick && !self.follows_the_clock;
+        let may_repeat = rows.is_some() && !is_one_time;
         let rows = match rows {
-            Some(Changed { rows, .. }) if rows.is_empty() => return Ok(stream::empty().boxed()),
-            Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
+            Some(pushed) => self.route.follower.rows(self.route.direct.clone(), pushed, after),
             None => serving.gather(scan.clone(), span),
         };
-        let at_once = |rows| stream::iter([Ok(TimeChanges { time: through, rows, may_repeat: false })]).boxed();
+        let at_once = |rows| stream::iter([Ok(TimeChanges { time: through, rows, may_repeat })]).boxed();
         if !scan.has_times() {
             return Ok(at_once(rows));
         }
-        let ticks = if self.follows_the_clock { Some(serving.ticks_between(after, through).await?) } else { None };
-        if ticks.is_none() && serving.recent_ticks.between(after, through).is_some_and(|ticks| ticks == [through]) {
+        if is_one_time {
             return Ok(at_once(rows.map_ok(without_times).boxed()));
         }
+        let ticks = if self.follows_the_clock { Some(serving.ticks_between(after, through).await?) } else { None };
         let max_bytes = MAX_SORTING_BYTES.min(serving.memory.limit_bytes() / SORTING_SHARE) as usize;
         let fetch = move |span| serving.gather(scan.clone(), span);
         Ok(Timeline { fetch, ticks, max_bytes }.in_order(after, rows))
@@ -416,7 +327,7 @@ impl Subscription {
     fn one_time(&self, after: Option<Time>, changes: TimeChanges) -> BoxStream<'static, Result<Change>> {
         let TimeChanges { time, mut rows, may_repeat } = changes;
         let schema = self.scan.schema();
-        if may_repeat || !self.direct.scan.keeps_rows_distinct() {
+        if may_repeat || !self.route.direct.keeps_rows_distinct() {
             let serving = self.serving.clone();
             let scan = self.scan.clone();
             let again = move || serving.gather(scan.clone(), Span { after, ..Span::contents(time) });

@@ -82,15 +82,13 @@ pub struct Driver {
     set_aside: BTreeSet<u64>,
     plan: Arc<Plan>,
     intake: Intake,
-    /// When subscribers were last shown a time.
-    shown_at: Instant,
     watchdog: Watchdog,
     suspended: Option<Suspended>,
     actions: Vec<Action>,
 }
 
 impl Driver {
-    pub fn new(now: Instant, address: Address, workers: usize, keys: Arc<sql::SealingKeys>) -> Self {
+    pub fn new(_now: Instant, address: Address, workers: usize, keys: Arc<sql::SealingKeys>) -> Self {
         assert_eq!(sql::ERASE_ENTRY, control::ERASE_ENTRY, "the one writes what the other heeds");
         let catalog = Arc::new(Catalog::empty_at(repr::Version::OLDEST).with_keys(keys));
         Self {
@@ -104,7 +102,6 @@ impl Driver {
             saved_catalog: control::Catalog::default(),
             set_aside: BTreeSet::new(),
             intake: Intake::new(workers),
-            shown_at: now,
             watchdog: Watchdog::default(),
             suspended: None,
             actions: Vec::new(),
@@ -173,7 +170,6 @@ impl Driver {
         self.actions.push(Action::Leave);
         self.progress.local_topology = None;
         self.progress.ticking = false;
-        self.progress.upcoming = None;
         self.publish();
         self.actions.push(Action::SetDrained(is_drained));
     }
@@ -321,17 +317,12 @@ impl Driver {
         let &Commit { time, checkpoints, pressure, demand, .. } = commit;
         let run = self.run.as_mut().expect("a tick commits within a generation");
         let tick = run.open.pop_front().expect("the committed tick is still open");
-        if read::is_shown(tick.previous, time, run.local_topology.topology.members.len(), now - self.shown_at) {
-            self.progress.shown = time;
-            self.shown_at = now;
-        }
         let had_no_room = self.progress.pressure.inserts == Headroom::NONE_YET;
         let writes_stand_still = pressure.inserts == Headroom::NONE_YET;
         let [awaited_checkpoint, awaits_checkpoint] =
             [self.progress.pressure, pressure].map(|it| it.deletes == Headroom::AFTER_CHECKPOINT);
         self.progress.pressure = pressure;
         self.progress.last_reopened = commit.last_reopened;
-        self.progress.upcoming = self.upcoming(now);
         self.publish_commit(time, checkpoints);
         let timing = Timing { committed: now - tick.opened, ..tick.timing };
         self.actions.push(Action::Acknowledge { time, demand, timing, path: commit.path.clone(), writes_stand_still });
@@ -373,10 +364,6 @@ impl Driver {
                 if tick.workers_with_tables == self.workers {
                     let tables = std::mem::take(&mut tick.tables);
                     self.actions.push(Action::Save { previous: tick.previous, time, tables });
-                    let upcoming = self.upcoming(now);
-                    if std::mem::replace(&mut self.progress.upcoming, upcoming) != upcoming {
-                        self.publish();
-                    }
                 }
             }
             Report::Worker(dataflow::Event::Done { time, cpu, was_reopened }) => {
@@ -395,15 +382,6 @@ impl Driver {
             Report::Synced(time) => tick_at(&mut run.open, time).synced = true,
         }
         self.vote(now);
-    }
-
-    /// The first open tick that subscribers will be shown, once it has its tables. That is when all nodes poll for it.
-    fn upcoming(&self, now: Instant) -> Option<Time> {
-        let run = self.run.as_ref()?;
-        let members = run.local_topology.topology.members.len();
-        let mut with_tables = run.open.iter().filter(|tick| tick.workers_with_tables == self.workers);
-        let next = with_tables.find(|tick| read::is_shown(tick.previous, tick.time, members, now - self.shown_at))?;
-        Some(next.time)
     }
 
     fn vote(&mut self, now: Instant) {

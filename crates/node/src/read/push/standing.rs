@@ -1,0 +1,368 @@
+//! The whole cluster's interests, as an owner keeps them, and its answer to them in a round.
+//!
+//! Interests that stand at the same time in one arrangement are a group, and share one pass through its changes. A new one
+//! may begin at an earlier time, and is a group of its own for one round. An interest whose rows have not changed costs nothing.
+//!
+//! Every node's subscribers wait for a round, so its work is bounded. What passes a bound is left out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::UInt32Array;
+use bytes::Bytes;
+use dataflow::Reader;
+use repr::{ArrangementId, HashRanges, Time};
+use sql::budget::{self, Budget};
+use sql::{Catalog, Error, Result, Scan};
+use trace::{Read, Updates};
+
+use super::rows::Writer;
+use super::{Announcement, Digest, FeedId, Interest, Reach, sections};
+use crate::errors::from_trace;
+use crate::read::owner::{check_history, unless_unreadable};
+use crate::read::selection::{MAX_APPLIED_ROWS, column_of, columns_for, next_chunks};
+use crate::read::sieve::Sieve;
+
+/// A round passes through at most so many of each worker's updates, which takes some tens of milliseconds. That is more than
+/// a full tick has.
+const MAX_UPDATES_A_WORKER: u64 = 4 << 20;
+/// The time for one interest's filter in a round, and for all together.
+const MAX_FILTER_TIME: Duration = Duration::from_millis(50);
+const MAX_FILTERS_TIME: Duration = Duration::from_millis(250);
+/// To read one range of key hashes costs about as much as to pass through so many updates.
+const UPDATES_A_RANGE: usize = 200;
+/// The rows that are held for one group may come to so many times the most for one node.
+const SHARES_A_GROUP: usize = 16;
+
+/// Each of this node's workers, with the key hashes that it owns.
+pub type Readers = Vec<(Reader, HashRanges)>;
+
+pub struct Standing {
+    members: usize,
+    max_bytes: usize,
+    groups: BTreeMap<(ArrangementId, Time), Group>,
+    /// The least time at which one of those from the last round begins.
+    earliest_joiner: Option<Time>,
+}
+
+#[derive(Default)]
+struct Group {
+    /// By their digests, unless the index is to be made again. Their positions are their numbers in it.
+    entries: Vec<Entry>,
+    index: Option<Index>,
+}
+
+struct Entry {
+    digest: Digest,
+    /// Each node that has it, and its number there.
+    feeds: Vec<(usize, FeedId)>,
+    /// `None` if it is always left out: there was no room for it, or it can't be understood.
+    interest: Option<Interest>,
+    filter: Option<Scan>,
+    size_bytes: usize,
+}
+
+/// What a pass needs to know of a whole group.
+struct Index {
+    sieve: Sieve,
+    /// The entries that may want any row, and those that are always left out.
+    unsifted: Vec<u64>,
+    unserved: Vec<u64>,
+    /// In ascending order.
+    columns: Vec<usize>,
+    key_hashes: HashRanges,
+}
+
+/// What a round may still spend.
+struct Allowance {
+    updates: usize,
+    filter_time: Duration,
+    /// For one interest's rows.
+    share_bytes: usize,
+}
+
+/// One entry's rows so far.
+#[derive(Default)]
+struct Selected {
+    rows: Vec<u8>,
+    filter_time: Duration,
+    is_left_out: bool,
+}
+
+impl Standing {
+    pub fn new(members: usize, max_bytes: usize) -> Self {
+        Self { members, max_bytes, groups: BTreeMap::new(), earliest_joiner: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub fn has_joiners_before(&self, time: Time) -> bool {
+        self.earliest_joiner.is_some_and(|earliest| earliest < time)
+    }
+
+    pub fn arrangements(&self) -> Arc<[ArrangementId]> {
+        let mut arrangements = Vec::from_iter(self.groups.keys().map(|(arrangement, _)| *arrangement));
+        arrangements.dedup();
+        arrangements.into()
+    }
+
+    /// Ends a round, just as every other node does.
+    pub fn advance(&mut self, reach: &Reach, announcements: Vec<Announcement>) {
+        for ((arrangement, after), group) in std::mem::take(&mut self.groups) {
+            self.groups.entry((arrangement, after.max(reach.through(arrangement)))).or_default().absorb(group);
+        }
+        self.earliest_joiner = None;
+        if announcements.is_empty() {
+            return;
+        }
+        let ended = announcements.iter().flat_map(|it| it.ended.iter().map(|feed| (it.node, *feed)));
+        let ended = BTreeSet::from_iter(ended);
+        self.groups.retain(|_, group| group.withdraw(&ended));
+        let mut size_bytes = self.size_bytes();
+        for Announcement { node, begun, .. } in announcements.into_iter().filter(|it| it.node < self.members) {
+            for (feed, digest, interest, after) in begun {
+                self.earliest_joiner = Some(self.earliest_joiner.map_or(after, |earliest| earliest.min(after)));
+                let group = self.groups.entry((interest.arrangement, after)).or_default();
+                let interest = Some(interest).filter(|interest| size_bytes + interest.size_bytes() <= self.max_bytes);
+                let entry_bytes = interest.as_ref().map_or(0, Interest::size_bytes);
+                size_bytes += entry_bytes;
+                let entry =
+                    Entry { digest, feeds: vec![(node, feed)], interest, filter: None, size_bytes: entry_bytes };
+                group.absorb(Group { entries: vec![entry], index: None });
+            }
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.groups.values().flat_map(|group| &group.entries).map(|entry| entry.size_bytes).sum()
+    }
+
+    /// The sections for each node. An interest whose rows take more than `share_bytes` is left out.
+    pub fn read(
+        &mut self,
+        catalog: &Catalog,
+        readers: BTreeMap<ArrangementId, Option<Readers>>,
+        reach: &Reach,
+        share_bytes: usize,
+    ) -> Vec<Bytes> {
+        let has_changed = self.groups.values().any(|group| group.index.is_none());
+        let mut room_bytes = if has_changed { self.max_bytes.saturating_sub(self.size_bytes()) } else { 0 };
+        let workers = readers.values().flatten().next().map_or(0, Vec::len);
+        let updates = workers * host::scaled(MAX_UPDATES_A_WORKER) as usize;
+        let mut allowance = Allowance { updates, filter_time: MAX_FILTERS_TIME, share_bytes };
+        let mut parts = vec![Vec::new(); self.members];
+        // Those that keep up come before those that join from further back.
+        let mut groups = Vec::from_iter(self.groups.iter_mut().filter(|((id, after), _)| *after < reach.through(*id)));
+        groups.sort_by_key(|((_, after), _)| std::cmp::Reverse(*after));
+        for (&(arrangement, after), group) in groups {
+            let read = Read::changes(after, reach.through(arrangement));
+            let selected = readers[&arrangement].as_ref().and_then(|readers| {
+                let width = readers.first().map_or(usize::MAX, |(reader, _)| reader.schema().columns().len());
+                group.prepare(catalog, width, &mut room_bytes);
+                unless_unreadable(|| group.select(readers, read, &mut allowance)).ok().flatten()
+            });
+            let all = || (0..group.entries.len() as u64).map(|number| (number, Selected::left_out())).collect();
+            for (number, Selected { rows, is_left_out, .. }) in selected.unwrap_or_else(all) {
+                for &(node, feed) in
+                    group.entries[number as usize].feeds.iter().filter(|_| is_left_out || !rows.is_empty())
+                {
+                    let part = &mut parts[node];
+                    sections::put(part, feed, &rows);
+                    if part.len() > 2 * share_bytes + rows.len() && !rows.is_empty() {
+                        *part = sections::fit(&std::mem::take(part).into(), share_bytes).into();
+                    }
+                }
+            }
+        }
+        parts.into_iter().map(Bytes::from).collect()
+    }
+}
+
+impl Group {
+    fn absorb(&mut self, other: Group) {
+        if self.entries.is_empty() {
+            *self = other;
+        } else {
+            self.entries.extend(other.entries);
+            self.index = None;
+        }
+    }
+
+    /// Says whether any interest is left.
+    fn withdraw(&mut self, ended: &BTreeSet<(usize, FeedId)>) -> bool {
+        let before = self.entries.len();
+        self.entries.retain_mut(|entry| {
+            entry.feeds.retain(|feed| !ended.contains(feed));
+            !entry.feeds.is_empty()
+        });
+        self.index.take_if(|_| self.entries.len() < before);
+        !self.entries.is_empty()
+    }
+
+    /// Makes the index, if interests have come or gone. The arrangement has `width` columns.
+    fn prepare(&mut self, catalog: &Catalog, width: usize, room_bytes: &mut usize) {
+        if self.index.is_some() {
+            return;
+        }
+        self.entries.sort_by_key(|entry| (entry.digest, entry.interest.is_none(), entry.filter.is_none()));
+        self.entries.dedup_by(|later, first| {
+            let is_alike = later.digest == first.digest;
+            first.feeds.extend(later.feeds.iter().filter(|_| is_alike));
+            is_alike
+        });
+        let (mut needles, mut key_hashes, mut columns) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut unsifted, mut unserved) = (Vec::new(), Vec::new());
+        for (number, entry) in (0..).zip(&mut self.entries) {
+            if entry.understand(catalog, width, room_bytes).is_none() {
+                (entry.interest, entry.filter, entry.size_bytes) = (None, None, 0);
+            }
+            let Some(interest) = &entry.interest else {
+                unserved.push(number);
+                continue;
+            };
+            match &interest.needles {
+                Some(own) => needles.push((number, own.clone())),
+                None => unsifted.push(number),
+            }
+            key_hashes.extend_from_slice(interest.key_hashes.ranges());
+            columns.extend(interest.columns.iter().copied());
+        }
+        let mut sieve = Sieve::default();
+        sieve.extend(needles);
+        columns.extend(sieve.columns());
+        let (columns, key_hashes) = (Vec::from_iter(columns), HashRanges::from_iter(key_hashes));
+        self.index = Some(Index { sieve, unsifted, unserved, columns, key_hashes });
+    }
+
+    /// The rows of the entries that have any, by their numbers. `None` if all are left out.
+    fn select(
+        &self,
+        readers: &Readers,
+        read: Read,
+        allowance: &mut Allowance,
+    ) -> Result<Option<BTreeMap<u64, Selected>>> {
+        let index = self.index.as_ref().expect("it has been prepared");
+        let (after, through) = (read.after.expect("changes are read"), read.through);
+        check_history(readers, after)?;
+        let mut reads = Vec::new();
+        for (reader, owned) in readers {
+            // A row that moves with its key comes from two owners, and must be added up.
+            let hot = reader.hot_keys(after, through);
+            if hot.moves_in(after, through)
+                || reader.error_at(through).or(reader.error_between(after, through)).is_some()
+            {
+                return Ok(None);
+            }
+            let updates = reader.stored_updates(&read);
+            let wanted =
+                if updates > 0 && hot.is_empty() { index.key_hashes.intersection(owned) } else { owned.clone() };
+            let (key_hashes, updates) = match wanted.ranges().len() * UPDATES_A_RANGE {
+                cost if cost < updates && wanted != *owned => (wanted, cost),
+                _ => (owned.clone(), updates),
+            };
+            let Some(left) = allowance.updates.checked_sub(updates) else { return Ok(None) };
+            allowance.updates = left;
+            reads.extend(
+                (updates > 0).then(|| reader.read(read.clone().within(key_hashes).project(&index.columns[..]))),
+            );
+        }
+
+        let mut selected = BTreeMap::from_iter(index.unserved.iter().map(|number| (*number, Selected::left_out())));
+        let (mut chunks, mut room_bytes) = (reads.into_iter().flatten(), SHARES_A_GROUP * allowance.share_bytes);
+        loop {
+            let updates = next_chunks(&mut chunks).map_err(from_trace)?;
+            if updates.is_empty() {
+                return Ok(Some(selected));
+            }
+            let writer =
+                Writer::new(&updates, after).ok_or_else(|| Error::internal("a stored type can't be pushed"))?;
+            let mut add = |number: u64, rows: &mut dyn Iterator<Item = u32>| {
+                let (entry, selected) = (&self.entries[number as usize], selected.entry(number).or_default());
+                room_bytes += selected.rows.len();
+                let max_bytes = room_bytes.min(allowance.share_bytes);
+                let source = Source { updates: &updates, columns: &index.columns, writer: &writer };
+                if !selected.is_left_out && selected.add(entry, &source, rows, max_bytes, allowance).is_none() {
+                    *selected = Selected::left_out();
+                }
+                room_bytes -= selected.rows.len();
+            };
+            index.unsifted.iter().for_each(|number| add(*number, &mut (0..updates.len() as u32)));
+            let sifted = index.sieve.sift(|wanted| column_of(&updates, &index.columns, wanted)).map_err(from_trace)?;
+            sifted
+                .chunk_by(|a, b| a.0 == b.0)
+                .for_each(|pairs| add(pairs[0].0, &mut pairs.iter().map(|(_, row)| *row)));
+            if selected.len() == self.entries.len() && selected.values().all(|it| it.is_left_out) {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+impl Entry {
+    /// Checks its interest against an arrangement of `width` columns, and decodes its filter if that is yet to be done.
+    fn understand(&mut self, catalog: &Catalog, width: usize, room_bytes: &mut usize) -> Option<()> {
+        let interest = self.interest.as_ref()?;
+        let sifted = interest.needles.as_ref().map(|needles| needles.columns());
+        let columns = interest.columns.iter().chain(sifted.into_iter().flatten());
+        (columns.max().is_none_or(|column| *column < width) && sifted.is_none_or(|it| !it.is_empty())).then_some(())?;
+        if let (Some(bytes), None) = (&interest.filter, &self.filter) {
+            let (scan, size_bytes) = budget::measured(|| Budget::default().run(|| Scan::decode(catalog, bytes)));
+            let fits = |scan: &Scan| scan.arrangement() == interest.arrangement && scan.columns() == interest.columns;
+            self.filter = Some(scan.ok().filter(fits)?);
+            *room_bytes = room_bytes.checked_sub(size_bytes)?;
+            self.size_bytes += size_bytes;
+        }
+        Some(())
+    }
+}
+
+/// Some of a pass's updates, which hold the arrangement's `columns`.
+struct Source<'a> {
+    updates: &'a Updates,
+    columns: &'a [usize],
+    writer: &'a Writer<'a>,
+}
+
+impl Selected {
+    fn left_out() -> Self {
+        Self { is_left_out: true, ..Self::default() }
+    }
+
+    /// Adds those of `rows` that pass the entry's filter. `None` if they are too many, or if that fails or is slow.
+    fn add(
+        &mut self,
+        entry: &Entry,
+        source: &Source,
+        mut rows: &mut dyn Iterator<Item = u32>,
+        max_bytes: usize,
+        allowance: &mut Allowance,
+    ) -> Option<()> {
+        let columns = entry.interest.as_ref()?.columns.iter().map(|column| source.columns.binary_search(column).ok());
+        let columns = columns.collect::<Option<Vec<_>>>()?;
+        let mut put = |row: u32| {
+            source.writer.put(&mut self.rows, row as usize, &columns);
+            (self.rows.len() <= max_bytes).then_some(())
+        };
+        let Some(scan) = &entry.filter else { return (&mut rows).try_for_each(put) };
+        let inputs = columns_for(scan, source.updates, source.columns);
+        for rows in Vec::from_iter(rows).chunks(MAX_APPLIED_ROWS) {
+            let inputs = match rows {
+                [first, .., last] if (last - first) as usize + 1 == rows.len() => {
+                    inputs.slice(*first as usize, rows.len())
+                }
+                _ => inputs.take(&UInt32Array::from(rows.to_vec())).ok()?,
+            };
+            let time_left = MAX_FILTER_TIME.checked_sub(self.filter_time)?.min(allowance.filter_time);
+            let began = Instant::now();
+            let passes =
+                (!time_left.is_zero()).then(|| Budget::default().for_at_most(time_left).run(|| scan.passes(&inputs)));
+            self.filter_time += began.elapsed();
+            allowance.filter_time = allowance.filter_time.saturating_sub(began.elapsed());
+            passes?.ok()?.set_indices().try_for_each(|position| put(rows[position]))?;
+        }
+        Some(())
+    }
+}
