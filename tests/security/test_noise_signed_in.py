@@ -244,7 +244,8 @@ def to_peer(client, chance):
     want = chance.choice([0, 1, 2, (3, postcard(soup()), 0), (4, b"a")])
     requests = [
         (streaming, b"node.fetch", (subject, 1, shard, 0, now - 500, want)),
-        (call, b"node.poll", (subject, 0, 3, now - 500, 1, postcard(soup()), 1, places, now - 900)),
+        (streaming, b"node.relay", (subject, 1, places, 1, now - 900, now - 500, 0, want)),
+        (streaming, b"node.push", (1, 0, 0, 1)),
         (call, b"node.status", ()),
         (call, b"node.holdings", (1,)),
         (streaming, b"node.snapshot", (1, shard, 0, 0)),

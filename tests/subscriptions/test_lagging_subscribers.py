@@ -14,7 +14,7 @@ def sockets(node):
     return {link for link in links if "socket:" in link}
 
 
-def test_a_backlog_that_fits_no_poll_comes_whole_without_a_link_to_every_owner(start_cluster):
+def test_a_backlog_of_many_megabytes_comes_whole_without_a_link_to_every_owner(start_cluster):
     cluster = start_cluster(nodes=NODES, workers=1, flags=["--memory", "1GiB"])
     writer, reader = cluster[0], cluster[NODES // 2]
     writer.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (retain = '10 minutes')")
@@ -27,6 +27,11 @@ def test_a_backlog_that_fits_no_poll_comes_whole_without_a_link_to_every_owner(s
             time = producer.write(tick + 1, {"id": list(ids), "body": bodies})["time"]
             sent[time] = dict.fromkeys(zip(ids, bodies), 1)
     before, heard = sockets(reader), {}
+    with Subscriber(reader, QUERY, after=first.time, merge=True) as merging:
+        merged = {}
+        while merging.time < time:
+            merged |= merging.next()
+    assert merged == {row: 1 for rows in sent.values() for row in rows}
     with Subscriber(reader, QUERY, after=first.time) as resumed:
         while resumed.time < time:
             if changes := resumed.next():

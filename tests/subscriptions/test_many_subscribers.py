@@ -1,4 +1,4 @@
-"""Subscribers share polls and passes, and yet each gets exactly its own rows."""
+"""Subscribers share rounds and passes, and yet each gets exactly its own rows."""
 
 import contextlib
 import threading

@@ -1,9 +1,8 @@
-"""A view that keeps its table's key is computed with no exchange, and subscribers poll for a tick before it commits.
-Neither may hide an error."""
+"""A view that keeps its table's key is computed with no exchange. That may not hide an error from its subscribers."""
 
 from harness import Producer, Subscriber, expect_status
 
-# Enough that the key's owner is still at work when the other workers have answered a poll.
+# Enough that the key's owner is still at work when the other workers are done.
 ROWS_OF_ONE_KEY = 10_000
 
 
