@@ -56,7 +56,7 @@ pub enum Bug {
     OvertakenView,
     /// A subscriber is given rows that some owners have read beyond a round's end.
     EarlyRows,
-    /// A relay leaves a subscriber's rows out, and does not say so.
+    /// A subscriber's node overlooks that some of its rows were left out.
     SilentOmission,
     /// A subscriber that joins a feed does not fetch what it has missed.
     UnfetchedGap,

@@ -321,7 +321,7 @@ mod tests {
     fn no_node_has_more_than_a_few_dozen_neighbours() {
         for members in (1..=70).chain([125, 256, 257, 1000]) {
             let shape = shape(members);
-            let neighbours = |node| (0..shape.hops()).map(|hop| shape.inward(hop, repr::WorkerId(node)).len()).sum();
+            let neighbours = |node| (0..shape.hops()).map(|hop| shape.inward(hop, node).len()).sum();
             let most: usize = (0..members as u32).step_by(7).map(neighbours).max().unwrap();
             assert!(most <= 33 && most <= 2 * members.isqrt() + 4, "{members} members have {most} neighbours");
         }

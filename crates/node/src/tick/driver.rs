@@ -88,7 +88,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(_now: Instant, address: Address, workers: usize, keys: Arc<sql::SealingKeys>) -> Self {
+    pub fn new(address: Address, workers: usize, keys: Arc<sql::SealingKeys>) -> Self {
         assert_eq!(sql::ERASE_ENTRY, control::ERASE_ENTRY, "the one writes what the other heeds");
         let catalog = Arc::new(Catalog::empty_at(repr::Version::OLDEST).with_keys(keys));
         Self {

@@ -42,7 +42,7 @@ struct Running {
 impl Shell {
     pub fn new(parts: Arc<Parts>, reports: Reports) -> Self {
         let keys = parts.config.sealing_keys.clone();
-        let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count(), keys);
+        let driver = Driver::new(parts.config.address.clone(), parts.workers.count(), keys);
         Self { parts, driver, reports, gauge: Gauge::default(), running: None }
     }
 

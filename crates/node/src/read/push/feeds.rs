@@ -231,7 +231,7 @@ impl Feeds {
         let mut brought = BTreeMap::<FeedId, Option<Vec<u8>>>::new();
         for (feed, more) in sections.iter().flatten() {
             let rows = brought.entry(*feed).or_insert(Some(Vec::new()));
-            rows.take_if(|_| more.is_empty());
+            rows.take_if(|_| more.is_empty() && !host::is_planted(Bug::SilentOmission));
             rows.iter_mut().for_each(|rows| rows.extend_from_slice(more));
         }
         let (mut state, now, mut woken) = (self.state.lock(), Instant::now(), Vec::new());

@@ -11,7 +11,7 @@ use control::Trouble;
 use exchange::{Address, Items, Shape, Streaming};
 use futures::StreamExt;
 use futures::future::select_all;
-use repr::{Generation, WorkerId};
+use repr::Generation;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -91,7 +91,7 @@ pub struct Links {
 
 struct Hop {
     /// For each range of nodes, in order, the one among them that is sent their rows. One of those is this node.
-    outward: Vec<(std::ops::Range<u32>, WorkerId)>,
+    outward: Vec<(std::ops::Range<u32>, u32)>,
     inward: Vec<Source>,
 }
 
@@ -108,15 +108,15 @@ impl Links {
     pub fn new(serving: &Arc<Serving>, local: &LocalTopology, shape: Shape) -> Self {
         let (me, generation) = (local.me.index() as u32, local.topology.generation);
         let hop = |hop| {
-            let outward = shape.outward(hop, WorkerId(me));
-            let parts = outward.iter().find(|(_, to)| to.0 == me).expect("a node is among its own group").0.len();
-            let source = |from: WorkerId| {
-                let peer = local.topology.members[from.0 as usize].address.clone();
+            let outward = shape.outward(hop, me);
+            let parts = outward.iter().find(|(_, to)| *to == me).expect("a node is among its own group").0.len();
+            let source = |from: u32| {
+                let peer = local.topology.members[from as usize].address.clone();
                 let next = Listen { generation, round: 0, hop, to: me };
                 let items = serving.network.stream(&peer, PUSH, &next, OWNER_TIMEOUT).ok();
                 Source { peer, next, parts, items, arrived: None }
             };
-            Hop { inward: shape.inward(hop, WorkerId(me)).into_iter().map(source).collect(), outward }
+            Hop { inward: shape.inward(hop, me).into_iter().map(source).collect(), outward }
         };
         Self { serving: serving.clone(), me, generation, round: 0, hops: (0..shape.hops()).map(hop).collect() }
     }
@@ -141,8 +141,8 @@ impl Links {
         let (outbox, began) = (&self.serving.push.outbox, Instant::now());
         for (hop, Hop { outward, inward }) in (0..).zip(&mut self.hops) {
             let first = outward[0].0.start;
-            let cut = |(nodes, to): &(std::ops::Range<u32>, WorkerId)| {
-                let name = Listen { generation: self.generation, round: self.round, hop, to: to.0 };
+            let cut = |(nodes, to): &(std::ops::Range<u32>, u32)| {
+                let name = Listen { generation: self.generation, round: self.round, hop, to: *to };
                 (name, message.cut((nodes.start - first) as usize..(nodes.end - first) as usize, max_bytes))
             };
             let (own, others): (Vec<_>, Vec<_>) = outward.iter().map(cut).partition(|(name, _)| name.to == self.me);

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use host::Bug;
 
 use super::FeedId;
 use super::rows::{put_number, take_bytes, take_number};
@@ -43,9 +42,7 @@ pub fn fit(part: &Bytes, max_bytes: usize) -> Bytes {
     };
     let left_out = BTreeSet::from_iter(sizes.into_iter().skip_while(fits).map(|(feed, _)| feed));
     let mut fitted = Vec::new();
-    if !host::is_planted(Bug::SilentOmission) {
-        left_out.iter().for_each(|feed| put(&mut fitted, *feed, &[]));
-    }
+    left_out.iter().for_each(|feed| put(&mut fitted, *feed, &[]));
     sections.iter().filter(|(feed, _)| !left_out.contains(feed)).for_each(|(feed, rows)| put(&mut fitted, *feed, rows));
     fitted.into()
 }
