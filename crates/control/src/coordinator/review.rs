@@ -14,7 +14,7 @@ use super::health::{
 };
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase, calm};
-use crate::clock::{DATA_WAIT, GOOD_STANDING, MIN_SILENCE, OVERDUE_TICK, WINDOW, beats};
+use crate::clock::{BEAT, DATA_WAIT, GOOD_STANDING, MIN_SILENCE, OVERDUE_TICK, WINDOW, beats};
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
 use crate::topology::{can_save, machines};
@@ -223,6 +223,10 @@ impl Coordinator {
         // Failures come together, a machine's nodes for one, and should be dealt with in one generation.
         let wanted_for = now - *self.concerns.wanted_since.get_or_insert(now);
         if self.with_health(now, topology, Health::Doubtful).next().is_some() && wanted_for < self.roster.time_limit() {
+            return Ok(None);
+        }
+        // A roll call's answers come one by one, and the first may show only a part of a cut.
+        if !cut_off.is_empty() && wanted_for < BEAT {
             return Ok(None);
         }
         if self.awaits_preparation(now, topology, &members, wanted_for) {

@@ -75,6 +75,10 @@ impl World {
     }
 
     pub(super) fn resign_to(&mut self, host: HostId, term: u64, successor: Option<HostId>) {
+        // The real log hands over to another voter if one is fit.
+        let is_fit = |voter: &HostId| *voter != host && self.linked(host, *voter) && self.is_member(*voter);
+        let other = self.log.voters.iter().copied().find(is_fit);
+        let successor = successor.or(other);
         if term == self.log.term && successor.is_some_and(|successor| self.linked(host, successor)) {
             self.log.successor = successor;
         }

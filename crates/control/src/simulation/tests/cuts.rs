@@ -49,7 +49,7 @@ fn of_two_sides_that_only_the_coordinator_can_hear_one_goes_on() {
 
 #[test]
 fn a_cut_between_two_machines_of_many_nodes_costs_one_of_them_and_at_most_two_generations() {
-    for (seed, nodes) in [20, 20, 20, 40, 40].into_iter().enumerate() {
+    for (seed, nodes) in [20, 20, 20, 40, 40].into_iter().chain([20; 45]).enumerate() {
         let mut world = World::new(seed as u64, Shape { nodes_a_machine: 4, fan_out: 64, ..shape(nodes) }, None);
         world.await_repair(ms(30_000)).unwrap();
         // As in the engine, where it takes several attempts to dial.
@@ -334,7 +334,9 @@ fn with_service_due(seed: u64, bug: Option<Bug>) -> Option<World> {
 #[test]
 fn whatever_links_are_cut_the_lead_soon_comes_to_a_voter_that_reaches_nodes_with_every_shard() {
     assert_holds_unless(Bug::NoHearsay, |bug| {
-        for (seed, mut world) in (0..1_500).filter_map(|seed| Some((seed, with_service_due(seed, bug)?))) {
+        // The mistake shows in about one seed of 800, and the search ends there.
+        let seeds = 0..if bug.is_some() { 10_000 } else { 1_500 };
+        for (seed, mut world) in seeds.filter_map(|seed| Some((seed, with_service_due(seed, bug)?))) {
             if !commits_within(&mut world, 20) {
                 return Err(format!("{}\nseed {seed} did not go on", world.story.join("\n")));
             }
