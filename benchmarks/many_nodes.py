@@ -54,6 +54,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=16, help="that are measured")
     parser.add_argument("--slow", type=int, help="how many times slower the clocks run [default: what the cores need]")
     parser.add_argument("--stops-ms", type=int, default=0, help="stop a node at random for this long, over and over")
+    parser.add_argument("--calm-ms", type=int, default=0, help="the mean time between two such stops")
     parser.add_argument("--stoppers", type=int, default=1, help="how many nodes are stopped so at once")
     parser.add_argument("--noise", type=float, default=0, help="give each node a thief, which takes this much")
     parser.add_argument("--beside", help="a shell command to run during the measurement; $PIDS are the nodes")
@@ -150,6 +151,7 @@ class Cluster:
                 (node := draws.choice(nodes)).send_signal(signal.SIGSTOP)
                 time.sleep(self.args.stops_ms / 1000 * self.slow)
                 node.send_signal(signal.SIGCONT)
+                time.sleep(draws.expovariate(1) * self.args.calm_ms / 1000 * self.slow)
 
         for seed in range(self.args.stoppers if self.args.stops_ms else 0):
             threading.Thread(target=stop_in_turn, args=[seed], daemon=True).start()

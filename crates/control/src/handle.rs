@@ -204,7 +204,12 @@ impl Control {
         self.want_tick(Urgency::Awaited);
     }
 
-    /// Asks for a tick, because there is input that no `Open` has taken. It is cheap to call for every batch.
+    /// Asks for a tick to carry a vote that nobody waits for. While input flows, that is the next beat's.
+    pub fn nudge(&self) {
+        self.want_tick(Urgency::Background);
+    }
+
+    /// Asks for a tick before the next beat. It is cheap to call for every batch.
     pub fn want_tick(&self, urgency: Urgency) {
         self.shell.tell(Event::Wake(urgency));
     }

@@ -45,7 +45,7 @@ pub use catalog::{Catalog, CatalogEntry, ERASE_ENTRY, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;
 pub use consensus::{Init, InitStage};
-pub use coordinator::STREAMING_TICK;
+pub use coordinator::{MAX_OPEN_TICKS, STREAMING_TICK};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Delay, Delays, Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{

@@ -1,7 +1,7 @@
 //! What a node is told to do, and what it answers.
 //!
 //! After [`Directive::Enter`] a node gets every tick of that generation once, in order: first its `Open`, and later,
-//! unless the generation ends first, its `Commit`. At most two ticks are open at once.
+//! unless the generation ends first, its `Commit`. At most [`crate::MAX_OPEN_TICKS`] are open at once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -45,8 +45,8 @@ pub struct Preparation {
 /// How soon a tick is wanted. The more urgent sorts last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
-    /// The input's sender goes on without an answer, so it may wait for company.
-    Streamed,
+    /// It can wait for the beat, and does so while input flows.
+    Background,
     /// Someone waits for the tick.
     Awaited,
 }
@@ -57,6 +57,8 @@ pub struct Open {
     pub time: Time,
     /// The tick before this one, or the topology's start.
     pub previous: Time,
+    /// Whether it is the first of a beat, for which streamed input has gathered.
+    pub is_on_beat: bool,
     /// The same on every node. One node's orders keep the order in which it gave them.
     pub broadcasts: Vec<BroadcastCommand>,
 }
@@ -221,7 +223,7 @@ pub struct Vote {
     pub holds: Holds,
     pub checkpoint: CheckpointVote,
     pub pressure: Pressure,
-    /// How many updates this node admitted to the tick. The higher the cluster's rate, the longer its ticks.
+    /// How many updates this node admitted to the tick.
     pub updates: u64,
     /// Whether input was left waiting because the tick was full. The next tick then opens without a pause.
     pub backlog: bool,

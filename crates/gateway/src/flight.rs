@@ -34,7 +34,7 @@ use tonic::body::Body;
 use tonic::{Code, Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
-use crate::listener::{Guest, Socket};
+use crate::listener::{Guest, Passage, Socket};
 
 /// What a stream may send ahead of being read, which is also its most for each round trip.
 const MIN_STREAM_WINDOW_BYTES: u64 = 64 << 10;
@@ -97,6 +97,9 @@ async fn admit(
 ) -> std::result::Result<http::Response<Body>, Infallible> {
     let authorization = request.headers().get(http::header::AUTHORIZATION).map(|value| value.as_bytes());
     let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
+    if request.uri().path() != inbox::PATH {
+        guest.gate.note_other_call(request.uri().path().ends_with("/DoGet"));
+    }
     let check = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
         crate::postgres::check_header(name.as_str(), &String::from_utf8_lossy(value.as_bytes()))
     };
@@ -133,6 +136,9 @@ impl Service {
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Answers<PutResult>> {
         let call = self.call(request.extensions())?;
         let mut input = Inbox::of(request.extensions(), self.room_for(&call.caller));
+        let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest").clone();
+        let node = call.frontend.node.clone();
+        let passage = Passage::new(&guest.gate, input.unread_bytes(), move |call| node.before_next_beat(call));
         answers(async_stream::try_stream! {
             let first = input.next().await?.unwrap_or_default();
             match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {
@@ -142,7 +148,7 @@ impl Service {
                 },
                 None => {
                     call.frontend.access.require(&call.caller, Need::AnyWrite)?;
-                    for await acknowledgement in put::acknowledgements(call.frontend, call.caller, first, input) {
+                    for await acknowledgement in put::acknowledgements(call.frontend, call.caller, first, input, passage) {
                         yield acknowledgement?;
                     }
                 }

@@ -6,6 +6,7 @@
 //! On a node with credentials, strangers together hold a bounded share of its memory, and a full port closes the
 //! connections of users who are gone.
 
+mod gate;
 mod guest;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
+pub use gate::{Passage, within_bursts};
 pub use guest::Guest;
 use guest::{TimeLimit, Watched};
 use node::Node;

@@ -38,7 +38,7 @@ struct State {
 
 struct Tick {
     opened: Instant,
-    /// Until its opening reached this node.
+    /// Until this node gave it to its workers.
     opening: CriticalPath,
     /// The longest of those that the workers had when their tables were done.
     tables: CriticalPath,
@@ -113,6 +113,14 @@ impl Tracer {
         state.extend(&mut opening, opened, now, Wait::link(state.coordinator, Some(state.me)));
         let [tables, ended] = <[CriticalPath; 2]>::default();
         state.ticks.insert(time, Tick { opened, opening, tables, ended });
+    }
+
+    /// Notes that the tick has not been given to the workers yet, and why.
+    pub fn put_off(&self, time: Time, cause: Cause) {
+        let mut state = self.0.lock();
+        let Some(mut tick) = state.ticks.remove(&time) else { return };
+        state.extend(&mut tick.opening, tick.opened, Instant::now(), Wait::at(state.me, cause));
+        state.ticks.insert(time, tick);
     }
 
     /// The path to the moment at which all workers had their tables.

@@ -15,12 +15,14 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 13] = [
+const BUGS: [Bug; 15] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
     Bug::UnsyncedPublication,
     Bug::TrustedCut,
+    Bug::UnsyncedGroup,
+    Bug::ForgottenBroadcasts,
     Bug::UncheckedVote,
     Bug::UnawaitedCommit,
     Bug::UnconfirmedLookup,

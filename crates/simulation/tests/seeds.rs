@@ -147,6 +147,16 @@ mod planted {
     }
 
     #[test]
+    fn a_tick_that_is_voted_on_without_its_share_of_a_sync_is_caught() {
+        is_caught("UnsyncedGroup");
+    }
+
+    #[test]
+    fn a_late_node_that_forgets_a_ticks_broadcasts_is_caught() {
+        is_caught("ForgottenBroadcasts");
+    }
+
+    #[test]
     fn a_voter_that_confirms_a_deposed_coordinator_is_caught() {
         is_caught_with("UncheckedVote", &[("SIMULATION_LOOKUPS", "1")]);
     }

@@ -92,25 +92,33 @@ impl Segment {
     }
 
     /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
-    pub fn append(mut self, origin: Origin, stamp: Option<Stamp>, record: &TickRecord) -> Result<Self> {
-        let written = write(&self.file, &self.handle, self.bytes, origin, stamp, record);
-        let end =
-            written.and_then(|end| disk::sync(&self.handle, &self.file.path()).map(|()| end)).inspect_err(|_| {
-                // The page cache may hold what the disk does not, and a restart must not find it there.
-                let _ = self.handle.set_len(self.bytes);
-            })?;
+    pub fn append(mut self, origin: Origin, stamp: Option<Stamp>, records: &[TickRecord]) -> Result<Self> {
+        let write = |bytes, record| write(&self.file, &self.handle, bytes, origin, stamp, record);
+        let written = records.iter().try_fold(self.bytes, write);
+        let skips_sync = records.len() > 1 && crate::is_planted(host::Bug::UnsyncedGroup);
+        let sync = || if skips_sync { Ok(()) } else { disk::sync(&self.handle, &self.file.path()) };
+        let end = written.and_then(|end| sync().map(|()| end)).inspect_err(|_| {
+            // The page cache may hold what the disk does not, and a restart must not find it there.
+            let _ = self.handle.set_len(self.bytes);
+        })?;
         let [from, to] = [self.bytes, end].map(|offset| offset - offset % EVICT_BYTES);
         let _ = disk::hint(&self.handle, Hint::Evict, from..to);
         self.bytes = end;
         Ok(self)
     }
 
-    /// Frees the room of a last record that is void, and began at `bytes`.
+    /// Frees the room of the last records, which are void, and began at `bytes`.
     pub fn cut_back(self, bytes: u64) {
         // Not by its name, which a compaction may have given to another file.
         if let Err(error) = disk::set_length(&self.handle, bytes) {
             tracing::warn!(%error, "a void tick stays in a log segment");
         }
+    }
+}
+
+impl TickRecord {
+    pub fn chunk_bytes(&self) -> u64 {
+        self.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum()
     }
 }
 
@@ -130,7 +138,8 @@ pub(crate) fn write(
     file.append(handle, bytes, &head, stamp, &chunks)
 }
 
-/// Lists a segment from its heads. Only the last record's chunks are verified, as only they can be torn.
+/// Lists a segment from its heads. Only the last record's chunks are verified. Those that were to be synced with it may be
+/// torn as well, and are then found as any damage is. None of them was reported as saved, so none has committed.
 pub(crate) fn survey(file: Arc<RecordFile>, reports: &mut Vec<Damage>) -> Result<Listing> {
     let mut source = file.open()?;
     let mut listing = Listing::empty(file, Kind::Segment, Origin::default());

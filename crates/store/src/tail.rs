@@ -92,19 +92,27 @@ impl Store {
     /// Writes and syncs a tick. If that fails the tick is a hole in the holdings, and can't be appended
     /// again. Later ticks can. It is refused if the store enters another generation before it is synced.
     pub fn append(&self, record: &TickRecord) -> Result<()> {
-        let &TickRecord { generation, previous, time, ref held, .. } = record;
+        self.append_all(std::slice::from_ref(record))
+    }
+
+    /// The same for several ticks in a row, with one sync. All count as saved, or none.
+    pub fn append_all(&self, records: &[TickRecord]) -> Result<()> {
+        let Some(&TickRecord { generation, time, .. }) = records.last() else { return Ok(()) };
         let refuse = |reason| Err(Error::Refused { generation, time, reason });
-        let span = Span::new(held.clone(), previous, time);
+        let spans = records.iter().map(|record| Span::new(record.held.clone(), record.previous, record.time));
         let mut tail = self.0.tail.lock();
         let mut index = self.index();
         let Some(origin) = index.entered.filter(|entered| entered.generation == generation) else {
             return refuse(OTHER_GENERATION);
         };
-        if previous < index.last_appended || time <= previous {
+        let follows = |last, it: &TickRecord| {
+            (it.generation == generation && last <= it.previous && it.previous < it.time).then_some(it.time)
+        };
+        if records.iter().try_fold(index.last_appended, follows).is_none() {
             return refuse("it does not follow the last one");
         }
         index.last_appended = time;
-        index.note_logging(generation, span.clone());
+        spans.clone().for_each(|span| index.note_logging(generation, span));
         let (stamp, is_first) = (index.lineage.at(time), index.active.is_none());
         drop(index);
 
@@ -113,10 +121,9 @@ impl Store {
         }
         let appended = self
             .segment_with_room(tail.take(), origin, stamp)
-            .and_then(|open| Ok((open.bytes, open.append(origin, stamp, record)?)));
+            .and_then(|open| Ok((open.bytes, open.append(origin, stamp, records)?)));
         let appended = appended.inspect_err(|error| self.note_failure(error));
-        let chunk_bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
-        self.0.logged_bytes.fetch_add(MIN_TICK_BYTES.max(chunk_bytes), Relaxed);
+        self.0.logged_bytes.fetch_add(records.iter().map(|it| MIN_TICK_BYTES.max(it.chunk_bytes())).sum(), Relaxed);
 
         let mut index = self.index();
         let (bytes_before, segment) = appended.inspect_err(|_| index.active = None)?;
@@ -126,7 +133,7 @@ impl Store {
             segment.cut_back(bytes_before);
             return refuse(OTHER_GENERATION);
         }
-        index.add_tick(segment.file.number, span, segment.bytes);
+        spans.for_each(|span| index.add_tick(segment.file.number, span, segment.bytes));
         *tail = Some(segment);
         Ok(())
     }

@@ -32,7 +32,7 @@ use clocks::Clocks;
 use draft::Moves;
 pub(crate) use health::Turns;
 use health::{Offence, Roster};
-pub use pace::STREAMING_TICK;
+pub use pace::{MAX_OPEN_TICKS, STREAMING_TICK};
 use review::Concerns;
 use run::Run;
 

@@ -19,13 +19,14 @@ use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
 use crate::{BroadcastCommand, Commit, Edit, NodeId, Open, Straggler, Topology, Urgency, Vote};
 
-const MAX_OPEN_TICKS: usize = 2;
 const MAX_BROADCASTS_A_TICK: usize = 16_384;
 
 pub(super) struct Run {
     feed: Feed,
     children: Children,
     tally: Tally,
+    /// When all members last finished a step. The next has been their fault only since then.
+    voted_at: Duration,
     workers: u64,
     began: Duration,
     /// When every member had recovered.
@@ -41,8 +42,6 @@ pub(super) struct Run {
     latest_ticks: VecDeque<(Time, Duration)>,
     /// When a tick was last seen to be late, unless the cluster has been idle since.
     late_at: Option<Duration>,
-    /// The count of updates as of the last commit, and when it last rose.
-    updates: (u64, Duration),
     proposing: bool,
     paths: Paths,
     broadcasts: Vec<BroadcastCommand>,
@@ -71,16 +70,16 @@ impl Run {
         Self {
             children: Children::new(&topology, None, now),
             tally: Tally::default(),
+            voted_at: now,
             workers: topology.members.iter().map(|member| u64::from(member.workers)).sum(),
             began: now,
             ready_at: None,
-            pace: Pace::default(),
+            pace: Pace::new(now),
             timer: None,
             opened_at: VecDeque::new(),
             committed_opened_at: None,
             latest_ticks: VecDeque::new(),
             late_at: None,
-            updates: (0, now),
             proposing: false,
             paths: Paths::new(topology.node_at(&topology.coordinator).map(|node| node.0)),
             broadcasts: Vec::new(),
@@ -156,7 +155,7 @@ impl Run {
         }
         let mut open = self.feed.ticks.iter().zip(&self.opened_at);
         let (tick, since) = open.find(|(tick, _)| Some(tick.open.time) > self.tally.voted)?;
-        Some(Awaited { time: tick.open.time, since: *since })
+        Some(Awaited { time: tick.open.time, since: self.voted_at.max(*since) })
     }
 
     /// How long recovery took, the first time that it is seen to be over.
@@ -171,7 +170,10 @@ impl Run {
     pub fn hear(&mut self, now: Duration, up: Up) {
         let from = up.from.0;
         self.children.hear(now, up);
-        self.tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
+        let tally = self.children.tally(Tally { voted: Some(self.feed.known().opened), ..Tally::default() });
+        if std::mem::replace(&mut self.tally, tally).voted < self.tally.voted {
+            self.voted_at = now;
+        }
         if let Some(time) = self.tally.voted {
             self.paths.voted(time, &self.tally.vote.path, from);
         }
@@ -238,12 +240,9 @@ impl Run {
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
         let opened = Vec::from_iter(self.opened_at.drain(..self.opened_at.len() - self.feed.ticks.len()));
         let Some(first) = opened.first() else { return false };
-        // Ticks that are on time and have had nothing to carry for a while leave no backlog for a new generation to add to.
-        if self.tally.vote.updates != self.updates.0 {
-            self.updates = (self.tally.vote.updates, now);
-        }
-        self.late_at.take_if(|at| now >= self.updates.1.max(*at) + WINDOW);
         self.pace.committed(now, now - *first, self.tally.vote.updates);
+        // Ticks that are on time and have had nothing to carry for a while leave no backlog for a new generation to add to.
+        self.late_at.take_if(|at| now >= self.pace.input_at.max(*at) + WINDOW);
         self.committed_opened_at = opened.last().copied();
         let (time, since, holds) = (ledger.committed, ledger.retention.since(), ledger.holds.clone());
         let (pressure, demand) = (self.tally.vote.pressure, self.tally.vote.demand());
@@ -342,10 +341,8 @@ impl Run {
         if !self.broadcasts.is_empty() || self.change.is_some() {
             self.pace.want(Urgency::Awaited, ticks.is_empty());
         }
-        let has_room = ticks.len() < MAX_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
-        self.pace
-            .next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers)
-            .filter(|_| self.ready_at.is_some() && has_room)
+        let may_open = self.is_ready() && ticks.iter().all(|tick| tick.change.is_none());
+        self.pace.next_open(ticks.len(), self.tally.vote.backlog, self.workers).filter(|_| may_open)
     }
 
     fn open(&mut self, now: Duration, uptime: Duration, wall: Time, parity: Option<Parity>) {
@@ -355,13 +352,13 @@ impl Run {
         let earliest = Time(previous.0 + (elapsed.as_millis() as u64 / 2).max(1));
         let time = wall.max(earliest);
         let time = parity.map_or(time, |parity| parity.first_from(time));
-        let open = Open { time, previous, broadcasts: std::mem::take(&mut self.broadcasts) };
+        let is_on_beat = self.pace.opened(now);
+        let open = Open { time, previous, is_on_beat, broadcasts: std::mem::take(&mut self.broadcasts) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
         self.latest_ticks.push_back((open.time, uptime));
         self.paths.open(open.time);
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });
         self.opened_at.push_back(now);
-        self.pace.opened(now);
         if parity.is_some() {
             self.pace.skip_a_millisecond(now);
         }

@@ -171,7 +171,9 @@ impl World {
                 self.show(topology.start)
             }
             (Directive::Open(open, _), Some(generation)) => {
-                let in_turn = open.previous == work.opened && open.time > open.previous && work.uncommitted.len() < 2;
+                let in_turn = open.previous == work.opened
+                    && open.time > open.previous
+                    && work.uncommitted.len() < crate::MAX_OPEN_TICKS;
                 require(in_turn, || format!("tick {} opened out of turn", open.time))?;
                 self.check_open(generation, open)
             }

@@ -4,6 +4,7 @@
 //! work and disk in [`node`] and [`disk`]. [`history`] checks safety as things happen, and [`faults`] checks that
 //! the cluster repairs itself once the faults stop. Nothing depends on anything but the seed, so a run replays exactly.
 
+mod beat;
 mod calm;
 mod capacity;
 mod disk;
@@ -29,7 +30,7 @@ use crate::clock::{BEAT, Now};
 use crate::coordinator::{self, Coordinator, Turns};
 use crate::membership::{self, Membership};
 use crate::message::{Message, ToCoordinator, ToMember};
-use crate::{Incarnation, Member};
+use crate::{Incarnation, Member, Urgency};
 use disk::Disk;
 use history::History;
 use log::Log;
@@ -74,6 +75,11 @@ enum Bug {
     FinishedSyncsOnly,
     /// A node holds its own other syncs against its disk.
     QueueAsSlowDisk,
+    /// Work in the background asks for ticks as a statement does, or the other way round.
+    NudgeAsWake,
+    WakeAsNudge,
+    /// A member is not told of a tick while an earlier one is open.
+    BeatAwaitsCommit,
     /// A node's answer to a ping does not say whom it misses.
     NoHearsay,
     /// A node says that it has read the shards that are coming to it, as soon as its disk has them.
@@ -370,6 +376,9 @@ impl World {
     }
 
     fn send(&mut self, from: HostId, to: HostId, mut message: Message) {
+        if let (true, Message::Member(ToMember::Down(down))) = (self.has(Bug::BeatAwaitsCommit), &mut message) {
+            down.ticks.retain(|tick| tick.open.previous <= self.log.ledger.committed);
+        }
         if let (true, Message::Member(ToMember::Pong { findings, .. })) = (self.has(Bug::NoHearsay), &mut message) {
             findings.missed.clear();
         }
@@ -397,6 +406,11 @@ impl World {
 
     fn tell(&mut self, host: HostId, event: membership::Event) -> Checked {
         let now = self.clocks(host);
+        let event = match (self.bug, event) {
+            (Some(Bug::NudgeAsWake), membership::Event::Wake(_)) => membership::Event::Wake(Urgency::Awaited),
+            (Some(Bug::WakeAsNudge), membership::Event::Wake(_)) => membership::Event::Wake(Urgency::Background),
+            (_, event) => event,
+        };
         let Some(process) = &mut self.hosts[host].process else { return Ok(()) };
         for action in process.membership.on(now, event) {
             match action {

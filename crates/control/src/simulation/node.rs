@@ -339,7 +339,7 @@ impl World {
         self.check_calls_end(host)?;
         match self.rng.random_range(0..self.clients_in) {
             0..10 => self.tell(host, Event::Wake(crate::Urgency::Awaited)),
-            10..15 => self.tell(host, Event::Wake(crate::Urgency::Streamed)),
+            10..15 => self.tell(host, Event::Wake(crate::Urgency::Background)),
             15..30 => self.call(host, Call::ReadTime),
             30..35 => {
                 let Some(generation) = self.work(host).generation() else { return Ok(()) };

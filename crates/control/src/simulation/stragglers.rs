@@ -151,7 +151,7 @@ fn any_straggler_is_shed_within_seconds_stays_out_while_it_is_slow_and_returns_w
             world.afflict(victim, trouble);
             let took = world.time_until(|world| !world.is_member(victim) && world.log.leader != Some(victim));
             println!("{trouble:?} on node {victim}: {took:?}");
-            assert!(took < ms(5_000), "{trouble:?} on node {victim} took {took:?}");
+            assert!(took < ms(5_000), "{trouble:?} on node {victim} took {took:?}\n{}", world.story.join("\n"));
             world.run_for(ms(10_000)).unwrap();
             assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?} on node {victim}");
             assert!(world.outlook(victim).waiting.unwrap().contains("held ticks up"));

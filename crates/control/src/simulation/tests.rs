@@ -451,7 +451,7 @@ fn a_member_whose_order_is_passed_over_by_tick_after_tick_falls_silent_so_that_i
     let speaks_after_tick = |tick: u64| {
         now.uptime += ms(200);
         let [previous, time] = [tick, tick + 1].map(|ticks| repr::Time(start.0 + ticks));
-        let open = crate::Open { time, previous, broadcasts: Vec::new() };
+        let open = crate::Open { time, previous, is_on_beat: true, broadcasts: Vec::new() };
         down.ticks = vec![crate::message::Tick { open, change: None }];
         node.on(now, Event::Message(ToMember::Down(down.clone())));
         node.on(now, Event::Beat).iter().any(|it| matches!(it, Action::Send(_, Message::Member(ToMember::Up(_)))))

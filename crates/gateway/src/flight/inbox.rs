@@ -23,7 +23,7 @@ use sql::{Error, Result};
 use super::{invalid, ipc};
 use crate::lanes::{Lanes, Turn};
 
-const PATH: &str = "/arrow.flight.protocol.FlightService/DoPut";
+pub const PATH: &str = "/arrow.flight.protocol.FlightService/DoPut";
 /// A flag for compression, and a length.
 const PREFIX_BYTES: usize = 5;
 const ALIGNMENT_BYTES: usize = 64;
@@ -124,6 +124,11 @@ impl Inbox {
             conversion_turn: None,
             budget: Budget::default(),
         }
+    }
+
+    /// What the client can always send without being read. HTTP/2 gives no credit back until half its window is used.
+    pub fn unread_bytes(&self) -> usize {
+        self.room.window_bytes * 3 / 8
     }
 
     /// Has [`Self::budget`] end when what this gives is dropped.

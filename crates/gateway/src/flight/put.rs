@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
 use super::{from_json, invalid};
+use crate::listener::{Passage, within_bursts};
 use target::{LaterNames, Target};
 
 /// How far a producer may be ahead of its acknowledgements.
@@ -60,14 +61,16 @@ pub fn acknowledgements(
     caller: Caller,
     first: FlightData,
     mut input: Inbox,
+    passage: Passage,
 ) -> impl Stream<Item = Result<PutResult>> {
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let (node, (opened, mut first_target)) = (frontend.node.clone(), oneshot::channel::<Target>());
     let stop = input.stop_work_on_drop();
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
-        let reading = read(&frontend, &caller, first, input, &mut producer, opened, &receipts);
-        if let Err(error) = node::request(reading).await {
+        let gate = passage.gate.clone();
+        let reading = read(&frontend, &caller, first, (input, passage), &mut producer, opened, &receipts);
+        if let Err(error) = within_bursts(gate, node::request(reading)).await {
             receipts.send(((std::future::ready(Err(error)).boxed(), LaterNames::new()), None)).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.
@@ -96,7 +99,7 @@ async fn read(
     frontend: &Frontend,
     caller: &Caller,
     first: FlightData,
-    mut input: Inbox,
+    (mut input, mut passage): (Inbox, Passage),
     producer: &mut Option<node::Producer>,
     opened: oneshot::Sender<Target>,
     receipts: &mpsc::Sender<(Queued, Option<u64>)>,
@@ -129,7 +132,9 @@ async fn read(
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
+            producer.is_kept_waiting = passage.may_have_waited();
             let queued = send(frontend, producer, &mut target, &mut input, seq, batch, batch_bytes).await?;
+            passage.set_streaming(producer.is_streaming());
             place.send((queued, producer.instance()));
         }
         message = tokio::select! {

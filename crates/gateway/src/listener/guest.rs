@@ -19,6 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep};
 
 use super::GREETING_TIME;
+use super::gate::Gate;
 
 /// How many calls a stranger may start at once. More are read once one of them has signed in.
 const MAX_STRANGER_CALLS: usize = 16;
@@ -27,6 +28,7 @@ pub struct Guest {
     pub protocol: &'static str,
     pub client: SocketAddr,
     pub contact: node::Contact,
+    pub gate: Arc<Gate>,
     pub(super) arrived: Instant,
     /// Its socket, which is only ever looked at.
     socket: RawFd,
@@ -65,6 +67,7 @@ impl Guest {
             protocol,
             client,
             contact: node::Contact::default(),
+            gate: Arc::default(),
             arrived: Instant::now(),
             socket,
             standing,
@@ -192,6 +195,12 @@ impl Watched {
     }
 }
 
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.guest.gate.close();
+    }
+}
+
 /// How long a stranger that is no longer read from is kept, in case what it has sent signs it in.
 #[derive(Default)]
 pub(super) struct TimeLimit(Option<Pin<Box<Sleep>>>);
@@ -211,7 +220,8 @@ impl AsyncRead for Watched {
             return self.time_limit.poll_end(context);
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let Self { stream, guest, .. } = &mut *self;
+        ready!(guest.gate.poll_read(stream, context, buffer))?;
         self.allowance_bytes = self.allowance_bytes.saturating_sub(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }

@@ -177,7 +177,7 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         promote(core, checkpoints.saved).await;
         let write = async {
             // A reader that began just before the target has its hold in the next tick's votes.
-            core.control.wake();
+            core.control.nudge();
             committing(core, generation, |it| it.committed > checkpoints.target).await;
             checkpoint::save_owned(core, &local_topology, checkpoints).await;
             core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
@@ -195,14 +195,14 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
         core.keeping.lock().note_progress(generation, |it| it.vote.done = Some(checkpoints.target));
-        core.control.wake();
+        core.control.nudge();
 
         let (local_topology, progress) =
             committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
         core.keeping.lock().unsent = UnsentSections::default();
         promote(core, progress.checkpoints.saved).await;
         if progress.pressure.deletes == Headroom::AFTER_CHECKPOINT {
-            core.control.wake();
+            core.control.nudge();
         }
         // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
         _ = report_replicas(core, &local_topology, progress.committed, progress.checkpoints.saved);
@@ -282,7 +282,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
         || checkpoint::is_due(core, &local_topology, checkpoints, since.elapsed()).await;
     if is_due {
         core.keeping.lock().vote.wanted_after = Some(checkpoints.saved);
-        core.control.wake();
+        core.control.nudge();
     }
     Ok(())
 }

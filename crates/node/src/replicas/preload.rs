@@ -138,7 +138,7 @@ impl Loader {
             }
             let count = coming.iter().filter(|(range, ..)| self.loaded.covers(*range)).count();
             if core.keeping.lock().note_loaded(topology.generation, count as u32) {
-                core.control.wake();
+                core.control.nudge();
             }
         }
         !coming.is_empty()

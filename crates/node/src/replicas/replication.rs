@@ -176,14 +176,19 @@ impl Replication {
     }
 
     /// Writes and syncs a tick. It also weighs the disk, for the tick's vote.
-    pub async fn append(self: Arc<Self>, record: TickRecord) -> store::Result<()> {
+    pub async fn append(self: Arc<Self>, records: Vec<TickRecord>) -> store::Result<()> {
         let catalog = self.progress.borrow().catalog.clone();
-        self.undo_sizes.lock().note_tick(&record.parts, |table| catalog.claimed_since(table));
+        for record in &records {
+            self.undo_sizes.lock().note_tick(&record.parts, |table| catalog.claimed_since(table));
+        }
         let started = Instant::now();
         let replication = self.clone();
-        let bytes = record.parts.iter().flat_map(|part| &part.batch).map(|chunk| chunk.len() as u64).sum();
+        let bytes = records.iter().map(TickRecord::chunk_bytes).sum();
         blocking(move || {
-            replication.control.time_sync(bytes, || replication.store.append(&record)).and(replication.weigh_disk())
+            replication
+                .control
+                .time_sync(bytes, || replication.store.append_all(&records))
+                .and(replication.weigh_disk())
         })
         .await?;
         self.last_sync_micros.store(started.elapsed().as_micros() as u64, Relaxed);

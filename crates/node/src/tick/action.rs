@@ -63,9 +63,13 @@ pub enum Action {
     },
     /// Tell the coordinator that the generation's ticks may begin.
     Ready(Generation),
+    /// A tick has reached this node.
+    NoteOpen(Time),
     /// Take a tick's input from admission.
     Seal {
         tick: Open,
+        /// Whether it has waited for the workers to be done with an earlier one.
+        was_put_off: bool,
         attachment: Option<Attachment>,
         quota: Quota,
         catalog: Arc<Catalog>,

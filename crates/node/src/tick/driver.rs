@@ -1,5 +1,8 @@
 //! Decides what a node does in each tick. It has no I/O, clocks or threads: events go in, and actions come out.
 //!
+//! Workers run one round at a time, so a tick is sealed only once they have the tables of the one before. A node that is
+//! late thus takes all that has gathered in one pass. With a backlog that gains nothing, and the workers sort ahead instead.
+//!
 //! The node votes on a tick only once every worker is done with it and its record is synced, and votes in the order of
 //! the ticks. A commit reaches the workers before readers are shown it, and readers before writers are answered. Reports
 //! from a generation that is over are dropped.
@@ -38,7 +41,11 @@ struct Run {
     first_commit: Option<Time>,
     has_reported_lost_chunks: bool,
     has_blamed_disputed_view: bool,
+    /// The open ticks that have their input, and the later ones that don't.
     open: VecDeque<OpenTick>,
+    unsealed: VecDeque<(Open, Option<Attachment>)>,
+    /// Whether some node's last tick was full.
+    has_backlog: bool,
     /// When the last round ended, before which the next can't have begun.
     round_ended: Instant,
     /// The latest tick that one of this node's workers has reopened.
@@ -109,6 +116,7 @@ impl Driver {
     }
 
     pub fn on(&mut self, now: Instant, event: Event) -> Vec<Action> {
+        let is_opening = matches!(event, Event::Directive(Directive::Open(..)));
         match (self.suspended.take(), event) {
             (None, Event::Directive(directive)) => self.follow(now, directive),
             (None, Event::Report(generation, report)) => self.hear(now, generation, report),
@@ -127,6 +135,9 @@ impl Driver {
             }
             (Some(suspended), Event::Planned(catalog)) => self.adopt(now, catalog, suspended),
             _ => unreachable!("a question is answered at once, and nothing else is"),
+        }
+        if self.suspended.is_none() {
+            self.ask_for_input(!is_opening);
         }
         std::mem::take(&mut self.actions)
     }
@@ -152,7 +163,11 @@ impl Driver {
                     .for_each(|local_topology| local_topology.topology = topology.clone());
                 self.publish();
             }
-            Directive::Open(tick, attachment) => self.ask_for_input(tick, attachment),
+            Directive::Open(tick, attachment) => {
+                let Some(run) = &mut self.run else { return };
+                self.actions.push(Action::NoteOpen(tick.time));
+                run.unsealed.push_back((tick, attachment));
+            }
             Directive::Commit(commit) => self.commit(now, commit),
             Directive::Excluded { reason, drained } => {
                 tracing::warn!(reason, "the cluster goes on without this node");
@@ -223,6 +238,8 @@ impl Driver {
             has_reported_lost_chunks: false,
             has_blamed_disputed_view: false,
             open: VecDeque::new(),
+            unsealed: VecDeque::new(),
+            has_backlog: false,
             round_ended: now,
             last_reopened: Time::MIN,
         });
@@ -236,8 +253,16 @@ impl Driver {
         self.publish();
     }
 
-    fn ask_for_input(&mut self, tick: Open, attachment: Option<Attachment>) {
-        let Some(run) = &self.run else { return };
+    /// Seals the next tick, if its time has come.
+    fn ask_for_input(&mut self, was_put_off: bool) {
+        let Some(run) = &mut self.run else { return };
+        let is_due = run.has_backlog || run.open.back().is_none_or(|last| last.workers_with_tables == self.workers);
+        let Some((mut tick, attachment)) = run.unsealed.pop_front_if(|_| is_due) else { return };
+        if was_put_off && host::is_planted(host::Bug::ForgottenBroadcasts) {
+            tick.broadcasts.clear();
+        }
+        // It takes what has gathered for later beats too.
+        tick.is_on_beat |= run.unsealed.iter().any(|(later, _)| later.is_on_beat);
         let copies = run.local_topology.topology.copies;
         let quota = Quota {
             updates: self.intake.limit(),
@@ -249,7 +274,8 @@ impl Driver {
         let writable = run.local_topology.topology.writable;
         self.suspended =
             Some(Suspended::Open { previous: tick.previous, time: tick.time, has_attachment: attachment.is_some() });
-        self.actions.push(Action::Seal { tick, attachment, quota, catalog: self.catalog.clone(), writable });
+        let catalog = self.catalog.clone();
+        self.actions.push(Action::Seal { tick, was_put_off, attachment, quota, catalog, writable });
     }
 
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
@@ -293,6 +319,7 @@ impl Driver {
     fn commit(&mut self, now: Instant, commit: Commit) {
         let Commit { time, since, checkpoints, .. } = commit;
         let Some(run) = &mut self.run else { return };
+        run.has_backlog = commit.demand.backlog;
         let Some(tick) = run.open.front() else { return };
         assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
         self.intake.observe(tick.updates, tick.backlog, commit.cost);

@@ -9,6 +9,7 @@
 mod action;
 mod driver;
 mod intake;
+mod log;
 mod pressure;
 mod recover;
 mod save;

@@ -2,7 +2,7 @@
 //!
 //! In every tick a node sends exactly one channel message to each node that copies any of its shards, itself included, and
 //! gets exactly one from each node whose shards it copies. So it knows when it has all of the tick, and appends that
-//! as one record, with one sync. It does so even if the tick is empty: a log without a gap is what makes a copy whole.
+//! as one record. It does so even if the tick is empty: a log without a gap is what makes a copy whole.
 //!
 //! Tails follow in the same write, as a channel message whose first part is empty. No tick waits for them.
 
@@ -21,6 +21,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender, unbounded_chan
 use tokio::task::JoinSet;
 use trace::Batch;
 
+use super::log::{self, Log};
 use super::{Report, Reports};
 use crate::core::{LocalTopology, blocking};
 use crate::replicas::{Replication, pages};
@@ -61,11 +62,11 @@ impl Saver {
         let ((to_copy, packets), (to_extend, tails)) = (unbounded_channel(), mpsc::channel(MAX_WAITING_TAILS));
         tasks.spawn(sort_arrivals(channel, to_copy, to_extend));
         tasks.spawn(extend_tails(parts.replication.clone(), local_topology.clone(), tails));
-        let (replication, local_topology, reports) =
-            (parts.replication.clone(), local_topology.clone(), reports.clone());
+        let log = log::start(parts, local_topology, reports, tasks);
+        let (local_topology, reports) = (local_topology.clone(), reports.clone());
         let tracer = parts.workers.tracer.clone();
         tasks.spawn(async move {
-            if let Err(reason) = log_ticks(&replication, &local_topology, packets, &tracer, unlogged, &reports).await {
+            if let Err(reason) = log_ticks(&log, &local_topology, packets, &tracer, unlogged).await {
                 _ = reports.send((local_topology.topology.generation, Report::Trouble(Trouble::Unfit { reason })));
             }
         });
@@ -145,20 +146,19 @@ fn address(owned: &[(HashRange, Vec<usize>)], tables: &[(SpineId, Batch)]) -> BT
 }
 
 async fn log_ticks(
-    replication: &Arc<Replication>,
+    log: &Log,
     local_topology: &LocalTopology,
     mut packets: UnboundedReceiver<Arrival>,
     tracer: &Tracer,
     mut ticks: UnboundedReceiver<(Time, Time)>,
-    reports: &Reports,
 ) -> Result<(), String> {
     let generation = local_topology.topology.generation;
     let copied = || local_topology.topology.shards.iter().filter(|shard| shard.replica_on(local_topology.me).is_some());
     let held = HashRanges::from_iter(copied().map(|shard| shard.range));
     let owners = BTreeSet::from_iter(copied().map(|shard| shard.owner.node.index()));
-    // An owner may be one tick ahead of another.
+    // An owner may be some ticks ahead of another.
     let mut early = BTreeMap::<usize, VecDeque<Bytes>>::new();
-    let (me, mut last_synced) = (local_topology.me.0, Instant::now());
+    let me = local_topology.me.0;
 
     while let Some((previous, time)) = ticks.recv().await {
         let (mut parts, mut paths, mut last_sender) = (Vec::new(), BTreeMap::new(), local_topology.me.index());
@@ -174,14 +174,8 @@ async fn log_ticks(
             });
         }
         let mut path = paths.remove(&last_sender).unwrap_or_else(|| tracer.tables(time));
-        tracer.extend(time, &mut path, last_synced, Wait::at(me, Cause::Disk));
         tracer.extend(time, &mut path, Instant::now(), Wait::link(Some(last_sender as u32), Some(me)));
-        let record = TickRecord { generation, previous, time, held: held.clone(), parts };
-        replication.clone().append(record).await.map_err(|error| error.to_string())?;
-        last_synced = Instant::now();
-        tracer.extend(time, &mut path, last_synced, Wait::at(me, Cause::Disk));
-        tracer.end(time, &path);
-        _ = reports.send((generation, Report::Synced(time)));
+        _ = log.send((TickRecord { generation, previous, time, held: held.clone(), parts }, path));
     }
     Ok(())
 }

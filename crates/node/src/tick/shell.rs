@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use control::{Directive, Trouble, Vote};
 use dataflow::Plan;
+use exchange::Cause;
 use futures::future::join_all;
 use repr::Generation;
 use sql::{Catalog, Result};
@@ -63,6 +64,7 @@ impl Shell {
                 Some((generation, report)) = reports.recv() => Event::Report(generation, report),
                 () = &mut watch => {
                     watch.set(host::next_beat(WATCH_PERIOD));
+                    self.parts.ingest.gathering.gather_if_overdue().await;
                     self.watch()
                 }
             };
@@ -119,8 +121,13 @@ impl Shell {
                     core.control.wake();
                 }
             }
-            Action::Seal { tick, attachment, quota, catalog, writable } => {
-                workers.tracer.open(tick.time);
+            Action::NoteOpen(time) => workers.tracer.open(time),
+            Action::Seal { tick, was_put_off, attachment, quota, catalog, writable } => {
+                workers.tracer.put_off(tick.time, if was_put_off { Cause::EarlierTick } else { Cause::Core });
+                if tick.is_on_beat {
+                    ingest.gathering.gather().await;
+                    workers.tracer.put_off(tick.time, Cause::Computing);
+                }
                 let quota = Quota { retracting_bytes: replication.max_retracting_tick_bytes(quota.copies), ..quota };
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
                 ingest.send_turns();

@@ -203,7 +203,8 @@ mod tests {
             let claim = BroadcastCommand::Claim { number, producer: "p".into(), purpose: Purpose::TakeOver };
             control::BroadcastCommand { from: ME, bytes: claim.encode() }
         });
-        let tick = Open { time: Time(time), previous: Time(time - 1), broadcasts: Vec::from_iter(order) };
+        let tick =
+            Open { time: Time(time), previous: Time(time - 1), is_on_beat: true, broadcasts: Vec::from_iter(order) };
         let quota =
             Quota { updates: 10, pressure: Pressure::default(), workers: 1, copies: 1, retracting_bytes: u64::MAX };
         !admission.open(&tick, None, quota, &Catalog::default(), true).inputs.is_empty()

@@ -9,6 +9,7 @@ mod claim;
 mod content;
 mod emptied;
 mod escalation;
+mod gathering;
 mod idle;
 mod lock;
 mod lock_set;
@@ -40,7 +41,10 @@ use admission::Admission;
 pub(crate) use admission::{Quota, Sealed};
 use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
+pub use cadence::STOP as PRODUCER_STOP;
 pub use content::SentHash;
+pub use gathering::Burst;
+use gathering::Gathering;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
@@ -77,6 +81,7 @@ pub(crate) struct Ingest {
     /// Bounds the threads that sort large writes, each of which has buffers of its own.
     sorting: Semaphore,
     pub admission: Mutex<Admission>,
+    pub gathering: Gathering,
     writers: staged::Writers,
 }
 
@@ -94,6 +99,7 @@ impl Ingest {
             workers,
             sorting: Semaphore::new(workers),
             admission,
+            gathering: Gathering::default(),
             writers: staged::Writers::default(),
         }
     }
@@ -132,12 +138,12 @@ impl Ingest {
         author: Author,
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
-        self.submit_with(Urgency::Awaited, parts, author, permission).await
+        self.submit_with(Some(Urgency::Awaited), parts, author, permission).await
     }
 
     async fn submit_with(
         &self,
-        urgency: Urgency,
+        urgency: Option<Urgency>,
         parts: Vec<Part>,
         author: Author,
         permission: Permission,
@@ -147,10 +153,13 @@ impl Ingest {
         Ok(outcome)
     }
 
-    fn queue(&self, write: Write, urgency: Urgency) {
+    /// With no `urgency`, the write waits for the beat.
+    fn queue(&self, write: Write, urgency: Option<Urgency>) {
         self.admission.lock().submit(write);
         // Producers are about to wait for room in the queue.
-        self.core.control.want_tick(if self.budget.is_half_full() { Urgency::Awaited } else { urgency });
+        if let Some(urgency) = self.budget.is_half_full().then_some(Urgency::Awaited).or(urgency) {
+            self.core.control.want_tick(urgency);
+        }
     }
 
     /// Makes a write ready for a tick, once there is room for it.

@@ -91,7 +91,7 @@ impl PositionWriter {
         let (position, author) = self.author(position)?;
         let (mut write, outcome) = self.ingest.prepare(parts_of(batches), author, self.permission.clone()).await?;
         write.inserts = false;
-        self.ingest.queue(write, Urgency::Awaited);
+        self.ingest.queue(write, Some(Urgency::Awaited));
         self.unanswered.push_back((position, outcome));
         Ok(())
     }

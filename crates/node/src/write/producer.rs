@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
@@ -18,7 +18,7 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
 use super::broadcasts::Purpose;
-use super::cadence::Cadence;
+use super::cadence::{Cadence, Verdict};
 use super::claim::OwnClaim;
 use super::content::SentHash;
 use super::queued::Author;
@@ -62,6 +62,8 @@ pub struct Producer {
     /// While a restore holds this producer back.
     mark: Option<Saved>,
     cadence: Cadence,
+    /// Whether its port may have left the next batch unread for a while.
+    pub is_kept_waiting: bool,
 }
 
 impl Producer {
@@ -102,7 +104,7 @@ impl Producer {
             _ = time.clone().now_or_never();
             Sent { hash: saved.hash, time }
         };
-        let cadence = Cadence::default();
+        let cadence = Cadence::new(Instant::now());
         Ok(Self {
             node: None,
             ingest,
@@ -112,6 +114,7 @@ impl Producer {
             next,
             mark,
             cadence,
+            is_kept_waiting: false,
         })
     }
 
@@ -167,7 +170,8 @@ impl Producer {
             None => (table.clone(), signed),
         }];
         let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
-        let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
+        let Verdict { urgency, acknowledge_after } =
+            self.cadence.observe(Instant::now(), unacknowledged + 1, self.is_kept_waiting);
         let mut parts = super::parts_of(&batches);
         let staged = match &self.node {
             Some(node) if node.is_long(&mut parts, None).await => {
@@ -190,7 +194,16 @@ impl Producer {
         }
         self.recent.push_back(Sent { hash, time: time.clone() });
         self.next += 1;
-        Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
+        let ack = time.map_ok(move |time| Ack { seq, time, duplicate: false });
+        Ok(match acknowledge_after {
+            Some(end) => tokio::time::sleep_until(end.into()).then(|()| ack).boxed(),
+            None => ack.boxed(),
+        })
+    }
+
+    /// Whether it sends steadily without waiting for its answers, so that its batches may be left unread until the beat.
+    pub fn is_streaming(&self) -> bool {
+        self.cadence.is_streaming()
     }
 
     /// Writes a long batch of upserts in parts, and gives its time. After `None` nothing has been done.

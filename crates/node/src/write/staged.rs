@@ -281,7 +281,7 @@ impl StagedWrite {
         write.stage = Some(Stage { writer: self.writer.id, publishes: Vec::new() });
         // A staged retraction frees nothing yet. The room that is kept for deletes is left for undoing it.
         write.inserts = !is_undoing;
-        ingest.queue(write, control::Urgency::Awaited);
+        ingest.queue(write, Some(control::Urgency::Awaited));
         let outcome = outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")));
         deadline::next_part();
         outcome.map(drop).map_err(nothing_applied)

@@ -121,6 +121,25 @@ fn a_failed_sync_leaves_a_hole_that_no_retry_or_restart_fills() {
     }
 }
 
+#[test]
+fn ticks_that_share_a_sync_are_saved_or_lost_together_and_may_be_void_apart() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    append(&store, 1..=1);
+    let calls = with_failure(None, || store.append_all(&[2, 3, 4].map(tick)).unwrap()).1;
+    assert_eq!(calls, 3 + 1, "a write for each, and one sync");
+    assert!(matches!(store.append_all(&[6, 5].map(tick)), Err(Error::Refused { .. })));
+    assert!(with_failure(Some(2), || store.append_all(&[5, 6].map(tick))).0.is_err());
+    assert_eq!(holdings(&store), [(ALL, 0, 4)]);
+    drop(store);
+    let store = open(&directory);
+    assert_eq!(holdings(&store), [(ALL, 0, 4)]);
+    store.enter(Generation(2), Time(3), &Default::default(), |_| Time(3)).unwrap();
+    store.cut_void_ticks();
+    drop(store);
+    assert_eq!(holdings(&open(&directory)), [(ALL, 0, 3)]);
+}
+
 /// Under a user's quota, writes fail while the file system still reports free space.
 #[test]
 fn a_disk_that_has_refused_a_write_for_lack_of_room_counts_as_full() {
