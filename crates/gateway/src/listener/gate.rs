@@ -2,7 +2,7 @@
 //!
 //! While the gate is *shut*, the socket's low-water mark is high, so nothing wakes a thread but a large backlog or the
 //! connection's end. It is shut only while every call on the connection is a producer that does not wait for its answers,
-//! and sends steadily. So no read is delayed, but for the first that such a connection ever carries, by at most a beat.
+//! and sends steadily. So only one call is ever delayed, by about a beat: the first that begins after it was shut.
 
 use std::io;
 use std::pin::{Pin, pin};
@@ -144,6 +144,8 @@ impl Passage {
     ) -> Self {
         let mut state = gate.state.lock();
         state.terms.get_or_insert_with(|| (Box::new(sign_up), max_bytes));
+        // This one has been delayed, and others may follow.
+        state.has_other_calls |= state.is_shut;
         state.producers += 1;
         gate.reader.wake();
         Self { gate: gate.clone(), is_streaming: false }
