@@ -22,6 +22,7 @@ mod lookup;
 mod overlay;
 mod staging;
 mod unique;
+mod upsert;
 mod validate;
 mod waits;
 mod write_set;
@@ -589,12 +590,22 @@ impl Transaction {
     ) -> Result<()> {
         let has = |name: &str| rows.column_by_name(name).is_some();
         let needs_new_keys = table.needs_new_keys(|at| has(table.schema.field(at).name()), has(sql::DIFF));
+        let signed = self.assigned(table, rows, session, now)?;
+        self.keep(table, signed, needs_new_keys)
+    }
+
+    /// The signed batch that an `INSERT` makes of `rows`.
+    fn assigned(
+        &mut self,
+        table: &Relation,
+        rows: &RecordBatch,
+        session: &sql::Session,
+        now: Option<Time>,
+    ) -> Result<RecordBatch> {
         let rows = &table.with_defaults(rows.clone(), &*self.preview(&self.node.known_catalog())?, session, now)?;
         let converting = self.memory.new_empty();
         converting.try_grow(table.conversion_bytes(rows).min(isize::MAX as usize)).map_err(|_| out_of_memory())?;
-        let signed = table.assign(rows, now)?;
-        drop(converting);
-        self.keep(table, signed, needs_new_keys)
+        table.assign(rows, now)
     }
 
     /// For the end of an `INSERT`, a `COPY` or an ingest, which has written the last `rows` of `table`. Fails if one of them is a

@@ -3,6 +3,7 @@
 //! The program can run on the key's owner within a tick, or in a transaction that has locked the key. Either way it does
 //! what the statement's plan would. It takes microseconds: a statement or a row that could cost more is left to that plan.
 
+mod conflict;
 mod program;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use crate::bind::RowChange;
 use crate::kernel::storable;
 use crate::scalar::{Column, Scalar, build};
 use crate::{Catalog, Changes, Error, Kind, Layout, Relation, Result, SqlType};
+pub(crate) use conflict::ConflictClause;
+pub use conflict::Upsert;
 use program::{Action, Outcome, Program, Value};
 
 pub struct KeyedWrite {

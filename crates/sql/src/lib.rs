@@ -52,7 +52,7 @@ pub use evaluator::{evaluator_id, saved_views_id};
 pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};
 pub use kernel::{Network, convert, max_row_bytes, text_bytes};
-pub use keyed::KeyedWrite;
+pub use keyed::{KeyedWrite, Upsert};
 pub use repr::{
     EnumType, Error, JSON_EXTENSION, PLAIN_TYPES, RelationId, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION,
 };

@@ -46,6 +46,7 @@ use crate::bind::{Binder, Bound, BoundWrite, Effects, QueryClauses};
 use crate::budget::{self, Kept, Planning};
 use crate::identity::{check_unique, removal_of};
 use crate::kernel::{convert, text_bytes};
+use crate::keyed::ConflictClause;
 use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
@@ -95,6 +96,8 @@ pub struct Prepared {
     draws_constants: bool,
     moves_keys: bool,
     effects: Effects,
+    /// Set if its rows can be replaced by others that come as columns.
+    pub(crate) conflict_clause: Option<ConflictClause>,
     parameter_types: Vec<SqlType>,
     declared_types: Vec<Option<SqlType>>,
     reads: Vec<Arc<Relation>>,
@@ -262,7 +265,9 @@ impl Session {
         let unnamed = reads.iter().filter(|relation| !binder.named.contains(&relation.id));
         let unnamed_reads = unnamed.clone().map(|relation| relation.lineage).collect();
         named.extend(unnamed.filter(|it| target.as_ref().is_some_and(|table| table.id == it.id)).cloned());
+        let conflict_clause = plain_insert::conflict_clause(&binder.effects, target.as_ref(), &reads);
         Ok(Prepared {
+            conflict_clause: conflict_clause.filter(|_| !binder.moves_keys),
             unenforced: self.unenforced,
             has_names: !named.is_empty() || !binder.names.mentions.is_empty(),
             unnamed_reads,
@@ -294,7 +299,7 @@ impl Session {
 }
 
 /// `values` in the type that the statement has promised for them.
-fn as_promised(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+pub(crate) fn as_promised(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     if field.data_type() == values.data_type() {
         Ok(values.clone())
     } else {

@@ -275,6 +275,9 @@ impl Connection {
             let rows = Box::pin(self.insert_in_pieces(pieces)).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
+        if let Some(parsed) = self.parse_long_upsert(text) {
+            return Box::pin(self.run_long_upsert(&parsed)).await;
+        }
         let template = Template::of(text);
         if let Some(template) = &template
             && let Some(rows) = self.look_up_like(template).await?
@@ -323,17 +326,17 @@ impl Connection {
     }
 
     /// Sends the answer to a simple query, and gives its tag.
-    async fn send_as_text(&mut self, mut rows: Rows) -> Result<String> {
+    pub(super) async fn send_as_text(&mut self, mut rows: Rows) -> Result<String> {
         describe(&mut self.wire, rows.schema(), &Formats::default());
         self.send(&mut rows, &Formats::default(), None).await.map(Option::unwrap_or_default)
     }
 
-    fn parse_in_time(&mut self, text: &str) -> Result<Vec<sql::Statement>> {
+    pub(super) fn parse_in_time(&mut self, text: &str) -> Result<Vec<sql::Statement>> {
         self.interrupt.limit_computing(self.settings.limit("statement_timeout"));
         sql::parse(text)
     }
 
-    async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
+    pub(super) async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
         if is_last {
             self.commit_if_implicit().await?;
         } else {

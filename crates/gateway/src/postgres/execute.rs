@@ -468,10 +468,19 @@ impl Connection {
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        if let Some(rows) = plan.rows_of_parameters(parameters)
-            && Box::pin(self.insert_by_columns(&plan, &rows)).await?
-        {
-            return Ok((rows.num_rows() as u64, None));
+        if let Some(upsert) = &parsed.long_upsert {
+            return Box::pin(self.write_long_upsert(parsed, subject, &plan, upsert)).await;
+        }
+        match plan.rows_of_parameters(parameters) {
+            Some(rows) if plan.upserts_by_columns() => {
+                if let Some(outcome) = Box::pin(self.upsert_by_columns(parsed, subject, &plan, rows)).await? {
+                    return Ok(outcome);
+                }
+            }
+            Some(rows) if Box::pin(self.insert_by_columns(&plan, &rows)).await? => {
+                return Ok((rows.num_rows() as u64, None));
+            }
+            _ => {}
         }
         let reach = self.interrupt.guard(&mut self.wire, pin!(self.transaction.reach(&plan, parameters))).await?;
         if let Some(Reach::OneKey(write)) = &reach {
@@ -488,10 +497,14 @@ impl Connection {
         };
         let change = Box::pin(self.transaction.change(plan.clone(), reach, plan_again, parameters));
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
-        // The answer waits here for as long as its client takes to read it.
+        Ok((rows, self.charged_answer(&plan, returned)?))
+    }
+
+    /// The answer waits here for as long as its client takes to read it.
+    pub(super) fn charged_answer(&self, plan: &Prepared, returned: Vec<RecordBatch>) -> Result<Option<Rows>> {
         let bytes: usize = returned.iter().map(kept_bytes).sum();
         let memory = self.frontend.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
-        Ok((rows, answer_of(&plan, returned, Some(memory))))
+        Ok(answer_of(plan, returned, Some(memory)))
     }
 
     async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {

@@ -1,9 +1,12 @@
 //! Cuts a very long `INSERT ... VALUES` into short ones, which together mean the same.
 //!
 //! A syntax tree takes hundreds of times the memory of its text, so a statement of a million rows can't be parsed
-//! whole. Only rows of plain constants are cut. Anything else, down to a comment, is left to the parser.
+//! whole. Only rows of plain constants are cut. Anything else, down to a comment, is left to the parser. One that has an
+//! `ON CONFLICT` is not cut, since no key may come twice in all of it, but its rows are found here too.
 
 mod columns;
+
+use std::ops::Range;
 
 const PIECE_BYTES: usize = 16 << 10;
 /// Any of these before `VALUES` means that the rows are only part of a query, whose rest each piece would repeat.
@@ -22,12 +25,59 @@ impl Piece<'_> {
     }
 }
 
+/// The text of an `INSERT ... VALUES` of several such rows, which goes on with `ON`.
+pub struct LongUpsert {
+    pub text: Box<str>,
+    rows: Range<usize>,
+    row_count: usize,
+}
+
+impl LongUpsert {
+    pub fn of(text: &str) -> Option<Self> {
+        let (head, rest) = split_at_rows(text)?;
+        let Listed { rows, end, .. } = listed(rest.as_bytes())?;
+        let has_clause = rest[end..].get(..2).is_some_and(|word| word.eq_ignore_ascii_case("on"));
+        (has_clause && rows > 1).then(|| Self {
+            text: text.into(),
+            rows: head.len()..head.len() + end,
+            row_count: rows,
+        })
+    }
+
+    /// About the memory that it takes to run by columns.
+    pub fn working_bytes(&self) -> usize {
+        // The text is copied, and becomes columns of text, rows and keys. Each key is also in a hash table.
+        const COPIES_OF_TEXT: usize = 6;
+        const BYTES_A_ROW: usize = 128;
+        COPIES_OF_TEXT * self.text.len() + BYTES_A_ROW * self.row_count
+    }
+
+    pub fn rows(&self) -> Piece<'_> {
+        Piece { head: &self.text[..self.rows.start], rows: &self.text[self.rows.clone()] }
+    }
+
+    /// The same text without the other rows.
+    pub fn with_first_row(&self) -> String {
+        format!("{} {}", self.rows().first_row().statement(), &self.text[self.rows.end..])
+    }
+}
+
 /// `None` if `text` is short, or is not one such statement.
 pub fn pieces(text: &str) -> Option<impl Iterator<Item = Piece<'_>>> {
-    let is_insert = text.trim_start().get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("insert"));
-    if !is_insert || text.len() <= PIECE_BYTES {
-        return None;
-    }
+    let (head, rows) = split_at_rows(Some(text).filter(|text| text.len() > PIECE_BYTES)?)?;
+    let rows = rows.trim_end().trim_end_matches(';');
+    let cuts = listed(rows.as_bytes()).filter(|listed| listed.end == rows.len())?.cuts;
+    let starts = std::iter::once(0).chain(cuts.clone().into_iter().map(|comma| comma + 1));
+    Some(
+        starts
+            .zip(cuts.into_iter().chain([rows.len()]))
+            .map(move |(start, end)| Piece { head, rows: &rows[start..end] }),
+    )
+}
+
+/// An `INSERT` up to the end of the word `VALUES`, and the rest.
+fn split_at_rows(text: &str) -> Option<(&str, &str)> {
+    text.trim_start().get(..6).filter(|verb| verb.eq_ignore_ascii_case("insert"))?;
     let words = text[..text.floor_char_boundary(PIECE_BYTES)].to_ascii_lowercase();
     let stands_alone = |&(at, word): &(usize, &str)| {
         words[..at].ends_with([' ', '\n', '\t', ')']) && words[at + word.len()..].trim_start().starts_with('(')
@@ -38,39 +88,38 @@ pub fn pieces(text: &str) -> Option<impl Iterator<Item = Piece<'_>>> {
         |character: char| character.is_alphanumeric() || character.is_whitespace() || "_.,()\"".contains(character);
     let mut head_words = words[..at].split(|character: char| !character.is_alphanumeric() && character != '_');
     let has_query = head_words.any(|word| QUERY_WORDS.contains(&word));
-    if !head.chars().all(is_plain) || head.matches('"').count() % 2 == 1 || has_query {
-        return None;
-    }
-    let rows = rows.trim_end().trim_end_matches(';');
-    let cuts = cuts(rows.as_bytes())?;
-    let starts = std::iter::once(0).chain(cuts.clone().into_iter().map(|comma| comma + 1));
-    Some(
-        starts
-            .zip(cuts.into_iter().chain([rows.len()]))
-            .map(move |(start, end)| Piece { head, rows: &rows[start..end] }),
-    )
+    (head.chars().all(is_plain) && head.matches('"').count() % 2 == 0 && !has_query).then_some((head, rows))
 }
 
-/// Some of the commas between rows, a piece apart.
-fn cuts(rows: &[u8]) -> Option<Vec<usize>> {
-    let (mut cuts, mut in_row, mut in_text, mut previous) = (Vec::new(), false, false, b' ');
-    for (position, &byte) in rows.iter().enumerate() {
+/// The rows that a text starts with.
+struct Listed {
+    /// Some of the commas between them, a piece apart.
+    cuts: Vec<usize>,
+    rows: usize,
+    /// Where a word follows them, or else the text's end.
+    end: usize,
+}
+
+fn listed(text: &[u8]) -> Option<Listed> {
+    let (mut cuts, mut rows, mut in_row, mut in_text, mut previous) = (Vec::new(), 0, false, false, b' ');
+    for (position, &byte) in text.iter().enumerate() {
         match byte {
             // After E, a backslash could hide a quote.
             b'\'' if !in_text && (!in_row || previous.eq_ignore_ascii_case(&b'e')) => return None,
             b'\'' => in_text = !in_text,
             _ if in_text || byte.is_ascii_whitespace() => {}
             b'(' if !in_row => in_row = true,
-            b')' if in_row => in_row = false,
+            b')' if in_row => (in_row, rows) = (false, rows + 1),
             b',' if !in_row && position - cuts.last().unwrap_or(&0) >= PIECE_BYTES => cuts.push(position),
             b',' => {}
             b'-' if previous == b'-' => return None,
             _ if in_row && (byte.is_ascii_alphanumeric() || b"+-.:".contains(&byte)) => {}
+            _ if !in_row && byte.is_ascii_alphabetic() => return Some(Listed { cuts, rows, end: position }),
             _ => return None,
         }
         previous = byte;
     }
-    Some(cuts)
+    Some(Listed { cuts, rows, end: text.len() })
 }
 
 #[cfg(test)]
@@ -87,6 +136,14 @@ mod tests {
         let pieces: Vec<_> = pieces(&statement(row, ";\n")).unwrap().map(Piece::statement).collect();
         assert!(pieces.len() > 10 && pieces.iter().all(|piece| sql::parse(piece).is_ok()));
         assert_eq!(pieces.iter().map(|piece| piece.matches(row).count()).sum::<usize>(), 20_000);
+    }
+
+    #[test]
+    fn an_upsert_keeps_its_clause_when_it_loses_its_other_rows() {
+        let upsert = LongUpsert::of(&statement("(1, ') on (')", " on conflict do nothing returning a;")).unwrap();
+        let expected = "INSERT INTO t (a, \"values\") VALUES  (1, ') on (') on conflict do nothing returning a;";
+        assert_eq!(upsert.with_first_row(), expected);
+        assert!(LongUpsert::of(&statement("(1, 2)", " LIMIT 1 ON CONFLICT DO NOTHING")).is_none());
     }
 
     #[test]

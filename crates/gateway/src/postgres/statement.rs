@@ -11,12 +11,15 @@ use pgwire::api::Type;
 use session::pg_types::{postgres_type, sql_type};
 use sql::{Catalog, DeclaredParameter, Error, Prepared, Result, Session, SqlType, Statement};
 
+use super::long_insert::LongUpsert;
 use super::value::decode_parameter;
 use super::wire::{Bind, Format, Formats};
 
 pub struct Parsed {
     /// `None` if the text was empty.
     pub statement: Option<Statement>,
+    /// If this is set, `statement` has only the first of its rows.
+    pub long_upsert: Option<LongUpsert>,
     /// As the client declared them, or else as planning found them.
     pub parameter_types: Vec<Type>,
     /// The columns that the client has been told to expect.
@@ -47,6 +50,7 @@ impl Parsed {
         let declared = parameter_types.iter().map(sql_type).collect();
         Self {
             statement,
+            long_upsert: None,
             parameter_types,
             schema: None,
             declared,

@@ -32,13 +32,15 @@ pub struct Effects {
     pub plain_insert: Option<PlainInsert>,
 }
 
-/// An `INSERT ... VALUES` that does no more with its rows than a `COPY` would.
+/// An `INSERT ... VALUES` that makes of its cells the rows that a `COPY` would.
 pub struct PlainInsert {
     /// The positions of the columns that it gives.
     pub targets: Vec<usize>,
     pub rows: usize,
     /// Whether its cells are `$1`, `$2` and so on, and nothing else.
     pub has_only_parameters: bool,
+    /// If not, it has no `RETURNING` either.
+    pub has_on_conflict: bool,
 }
 
 /// What an `UPDATE`, a `DELETE` or an `ON CONFLICT` does to each stored row. Subqueries appear as other columns.

@@ -210,10 +210,11 @@ impl Binder<'_> {
         self.effects.privileges.extend(updates.then_some(Privilege::Update));
         let has_value = |at| targets.iter().position(|&it| it == at).is_some_and(has_no_default);
         self.effects.needs_new_keys = on_conflict.is_none() && table.needs_new_keys(has_value, names_diff);
-        if let Some(values) = values.as_ref().filter(|_| on_conflict.is_none() && returning.is_empty() && !names_diff) {
+        let has_on_conflict = on_conflict.is_some();
+        if let Some(values) = values.as_ref().filter(|_| (has_on_conflict || returning.is_empty()) && !names_diff) {
             let has_only_parameters = values.iter().flat_map(|row| row.iter()).zip(1..).all(is_parameter);
             self.effects.plain_insert =
-                Some(super::effects::PlainInsert { targets, rows: values.len(), has_only_parameters });
+                Some(super::effects::PlainInsert { targets, rows: values.len(), has_only_parameters, has_on_conflict });
         }
         let rows = match on_conflict {
             None => rows,

@@ -54,7 +54,7 @@ impl Limit {
         if ends.into_iter().flatten().all(is_within) { Ok(()) } else { Err(self.error()) }
     }
 
-    fn error(self) -> Error {
+    pub(crate) fn error(self) -> Error {
         let many = SqlState::CARDINALITY_VIOLATION;
         let (sqlstate, message) = match self {
             Self::SubqueryRows => (many, "more than one row returned by a subquery used as an expression"),

@@ -1,5 +1,7 @@
-//! Lets the many rows of a plain `INSERT ... VALUES` be converted a column at a time, as those of a `COPY` are. A plan
+//! Lets the many rows of an `INSERT ... VALUES` be converted a column at a time, as those of a `COPY` are. A plan
 //! converts each cell by itself, which takes ten times as long.
+
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Field;
@@ -7,22 +9,39 @@ use datafusion::common::ScalarValue;
 use repr::SqlType;
 
 use super::Prepared;
+use crate::Relation;
+use crate::bind::Effects;
+use crate::keyed::ConflictClause;
 
-/// With fewer rows, little would be gained.
+/// With fewer rows, little would be gained, unless there is an `ON CONFLICT`. One row of that goes to its owner as a program.
 const MIN_ROWS: usize = 8;
 
+/// That of an `INSERT ... VALUES` which `reads` only its own table.
+pub(super) fn conflict_clause(
+    effects: &Effects,
+    target: Option<&Arc<Relation>>,
+    reads: &[Arc<Relation>],
+) -> Option<ConflictClause> {
+    let table = target.filter(|table| matches!(reads, [only] if only.id == table.id))?;
+    effects.plain_insert.as_ref().filter(|_| !effects.tells_time && !effects.reads_sequence)?;
+    ConflictClause::new(table, effects.row_change.as_ref()?)
+}
+
 impl Prepared {
-    /// The columns that it gives, if it is an `INSERT ... VALUES` that does no more with its rows than a `COPY` would.
+    /// The columns that it gives, if it is an `INSERT ... VALUES` that does no more with its rows than a `COPY` would, or
+    /// than [`Self::upsert`] can.
     pub fn plainly_inserted(&self) -> Option<Vec<&Field>> {
         let schema = &self.target.as_ref()?.schema;
-        Some(self.effects.plain_insert.as_ref()?.targets.iter().map(|&position| schema.field(position)).collect())
+        let insert =
+            self.effects.plain_insert.as_ref().filter(|it| !it.has_on_conflict || self.upserts_by_columns())?;
+        Some(insert.targets.iter().map(|&position| schema.field(position)).collect())
     }
 
     /// The rows of such a statement, if they are nothing but `parameters` of their columns' types.
     pub fn rows_of_parameters(&self, parameters: &[ScalarValue]) -> Option<RecordBatch> {
         let insert = self.effects.plain_insert.as_ref().filter(|insert| insert.has_only_parameters)?;
         let width = insert.targets.len();
-        if parameters.len() != width * insert.rows || insert.rows < MIN_ROWS {
+        if parameters.len() != width * insert.rows || insert.rows < if insert.has_on_conflict { 2 } else { MIN_ROWS } {
             return None;
         }
         let column = |(index, field): (usize, &Field)| {
