@@ -28,7 +28,7 @@ def parser(description):
 @contextlib.contextmanager
 def started(flags):
     with tempfile.TemporaryDirectory(prefix="deltrie-sql-") as dir:
-        cluster = Cluster(Path(dir), flags.nodes, flags.workers)
+        cluster = Cluster(Path(dir), flags.nodes, flags.workers, flags=["--copies", min(flags.nodes, 3)])
         try:
             yield Rig(cluster.wait_ready())
         finally:

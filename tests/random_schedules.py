@@ -70,10 +70,12 @@ class Draws:
     def write(self, level):
         (t, u), id, n = self.random.sample("ab", 2), self.random.randint(1, 4), next(self.numbers)
         upsert = f"INSERT INTO {t} (id, n) VALUES ({id}, {n}) ON CONFLICT (id) DO"
+        several = f"INSERT INTO {t} (id, n) VALUES ({id}, {n}), ({id + 1}, 1), (6, 2) ON CONFLICT (id) DO"
         texts = [
             f"INSERT INTO {t} (id, n) VALUES ({id + 2}, {n})",
             f"INSERT INTO {t} (id) VALUES ({id + 2})",
             f"{upsert} NOTHING",
+            f"{several} UPDATE SET n = {t}.n + excluded.n RETURNING id, n",
             f"{upsert} UPDATE SET n = {t}.n + excluded.n",
             f"UPDATE {t} SET n = n + {n} WHERE id = {id}",
             f"UPDATE {t} SET n = n + {n} WHERE id < 9 RETURNING id, n",
@@ -85,13 +87,15 @@ class Draws:
             f"TRUNCATE {t}",
             "TRUNCATE log RESTART IDENTITY",
         ]
-        # Under REPEATABLE READ this could give write skew, which no order explains.
+        # Under REPEATABLE READ these could give write skew, which no order explains.
         if level != REPEATABLE:
             texts += 2 * [f"UPDATE {t} SET n = (SELECT sum(n) % 1000 FROM {u}) WHERE id = {id}"]
+            texts += [f"{several} NOTHING RETURNING id", f"{several} UPDATE SET n = excluded.n WHERE {t}.n < 30"]
         return [Step(self.random.choice(texts), "write")]
 
     def read(self, _):
-        return [Step(f"SELECT id, n FROM {self.random.choice('ab')} WHERE id <= 100", "read")]
+        rows = ["id <= 100", "id <= 100", "id > 1 ORDER BY id LIMIT 2", "id < 100 ORDER BY id DESC LIMIT 1"]
+        return [Step(f"SELECT id, n FROM {self.random.choice('ab')} WHERE {self.random.choice(rows)}", "read")]
 
     def lock(self, _):
         t = self.random.choice("ab")

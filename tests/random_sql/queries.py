@@ -83,6 +83,41 @@ class Queries:
         query = Node("query", "SELECT {0} FROM {1} WHERE {2}", (items, source, listed(conditions, " AND ")))
         return self.lookup() if "now()" in query.sql() else query
 
+    def page(self):
+        while True:
+            with contextlib.suppress(MayFail):
+                return self._page()
+
+    def _page(self):
+        """A range or a page by the leading columns of a key or an index, or the extremes of one."""
+        chance, table = self.chance, self.chance.choice(self.tables)
+        by_name = {column.name: column for column in table.columns}
+        names = list(chance.choice([key for key in (table.key, table.index) if key] or [("i",)]))
+        value = {name: quoted(chance.choice(by_name[name].domain.values)) for name in names}
+        fixed = names[: chance.randrange(len(names))]
+        free, way = names[len(fixed) :], chance.choice(["", " DESC"])
+        forms = [
+            f"({', '.join(names)}) {chance.choice(['<', '<=', '>', '>='])} ({', '.join(value.values())})",
+            f"{free[0]} {chance.choice(['<', '<=', '>', '>='])} {value[free[0]]}",
+            f"{free[0]} BETWEEN {value[free[0]]} AND {quoted(chance.choice(by_name[free[0]].domain.values))}",
+        ]
+        tests = [f"{name} = {value[name]}" for name in fixed] + chance.sample(forms, chance.choice([0, 1, 1, 2]))
+        source, columns = self.table(table)
+        conditions = [clause("true"), *map(optional, tests)]
+        if self.odds(0.3):
+            conditions.append(optional("{0}", Draw(chance, columns, 1).of(BOOL)))
+        rows = source, listed(conditions, " AND ")
+        if by_name[free[0]].domain.node(free[0]).sort in (*INTEGERS, TEXT, *TIMES) and self.odds(0.3):
+            extremes = ", ".join(
+                f"{it}({free[0]}) AS {it}" for it in chance.sample(["min", "max"], chance.randint(1, 2))
+            )
+            return Node("query", f"SELECT {extremes} FROM {{0}} WHERE {{1}}", rows)
+        # Rows that tie look alike.
+        shown = free + [name for name in by_name if name not in free and self.odds(0.3)]
+        order = ", ".join(name + (way if self.odds(0.8) else chance.choice(DIRECTIONS)) for name in shown)
+        cut = chance.choice(["", "LIMIT 1", "LIMIT 2", "LIMIT 3 OFFSET 1", "LIMIT 50"])
+        return Node("query", f"SELECT {', '.join(shown)} FROM {{0}} WHERE {{1}} ORDER BY {order} {cut}", rows)
+
     def failing(self):
         """The expression that may fail is where SQL says which rows it meets: in the outermost SELECT list."""
         source, columns = self.source(Context(self.chance.choice([0, 0, 1, 2])))

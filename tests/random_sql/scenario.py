@@ -83,6 +83,7 @@ class Write:
     table: str
     updates: tuple = ()
     statement: Node | None = None
+    is_sent_alone: bool = False  # Only then do its rows go by columns.
 
 
 @dataclass(frozen=True)
@@ -131,7 +132,9 @@ def make(seed, queries):
         if not is_large or (is_read_once and len(query.sql()) < 600):
             start, has_parameters = chance.choice([0, 0, 0, 1, 1, 3]), way == "select" and chance.random() < 0.6
             watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))
-    return Scenario(tables, steps, tuple(watches), chance.randint(1, STEPS) if chance.random() < 0.05 else None)
+    crash = chance.randint(1, STEPS) if chance.random() < 0.05 else None
+    watches += [Watch(f"page{number}", maker.page(), "select", 0) for number in range(queries // 6)]
+    return Scenario(tables, tuple((*step, *history.upserts()) for step in steps), tuple(watches), crash)
 
 
 def _table(chance, name):
@@ -167,6 +170,22 @@ class _History:
             writes.append(Write(table.name, tuple((row, -count) for row, count in early)))
             self.owed.append(Write(table.name, tuple(early)))
         return tuple(writes)
+
+    def upserts(self):
+        """Writes that each have several rows and an `ON CONFLICT`."""
+        chance = self.chance
+        for table in (table for table in self.tables if table.is_upsert and chance.random() < 0.5):
+            key = [column for column in table.columns if column.name in table.key]
+            rows = [self.row(table) for _ in range(chance.randint(2, 12))]
+            name, action = chance.choice(table.columns).name, "NOTHING"
+            # Values of other types may be equal though their texts differ, and no key may be updated twice.
+            if name not in table.key and all(COLUMNS.get(column.name) in (INT, SMALL, BIG, TEXT) for column in key):
+                rows = {tuple(row[table.columns.index(column)] for column in key): row for row in rows}.values()
+                condition = chance.choice(["", f" WHERE {table.name}.i < excluded.i"])
+                action = f"UPDATE SET {name} = coalesce(excluded.{name}, {table.name}.{name}){condition}"
+            values = ", ".join(f"({', '.join(map(quoted, row))})" for row in rows)
+            text = f"INSERT INTO {table.name} VALUES {values} ON CONFLICT ({', '.join(table.key)}) DO {action}"
+            yield Write(table.name, statement=clause(text), is_sent_alone=True)
 
     def row(self, table):
         return tuple(

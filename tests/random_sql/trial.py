@@ -133,12 +133,12 @@ class _Trial:
     def connect(self):
         return self.connections.enter_context(contextlib.closing(connect(next(self.nodes))))
 
-    def ask(self, statement, parameters=()):
+    def ask(self, statement, parameters=(), db=None):
         self.last = statement
-        return next(self.dbs).run(statement, parameters)
+        return (db or next(self.dbs)).run(statement, parameters)
 
-    def must(self, statement):
-        if (answer := self.ask(statement)).code:
+    def must(self, statement, db=None):
+        if (answer := self.ask(statement, db=db)).code:
             raise Lost(f"refused {_gist(answer)}")
         return answer.rows
 
@@ -165,8 +165,7 @@ class _Trial:
             for statement in table.definitions():
                 self.must(statement)
         for number, step in enumerate([(), *self.scenario.steps]):
-            if statements := writing(self.scenario, step):
-                self.must(statements)
+            self.write(step)
             self.create([watch for watch in self.watches if watch.start == number])
             if number == self.scenario.crash and len(self.cluster.nodes) >= 3:
                 self.crash()
@@ -190,6 +189,12 @@ class _Trial:
         for noun in ("VIEW", "MATERIALIZED VIEW"):
             if names := [name for name in self.created if name.startswith("plain") == (noun == "VIEW")]:
                 self.must(f"DROP {noun} IF EXISTS {', '.join(names)} CASCADE")
+
+    def write(self, step):
+        requests = [[it for it in step if not it.is_sent_alone], *([it] for it in step if it.is_sent_alone)]
+        texts, db = ([text for writes in requests if (text := writing(self.scenario, writes))], next(self.dbs))
+        for text in ["BEGIN", *texts, "COMMIT"] if len(texts) > 1 else texts:
+            self.must(text, db)
 
     def alter(self):
         """Each table ends as it began. Its views are made again meanwhile, from other names and columns."""

@@ -86,7 +86,7 @@ impl Reader {
 
     /// About how many updates `read` would go through, found without reading any.
     pub fn stored_updates(&self, read: &Read) -> usize {
-        self.rows.spread.iter().chain([&self.rows.home]).map(|spine| spine.stored_updates(read)).sum()
+        self.spines().map(|spine| spine.stored_updates(read)).sum()
     }
 
     /// Those of them that are under `count` keys. A hot key's are on every worker.
@@ -99,6 +99,11 @@ impl Reader {
         self.rows.probe(keys, count, read)
     }
 
+    /// Its rows as they are stored. Those of hot keys are apart, with a salt after their keys.
+    pub fn spines(&self) -> impl Iterator<Item = &Snapshot> {
+        self.rows.spread.iter().chain([&self.rows.home])
+    }
+
     /// See [`Snapshot::probe_one`]. The key must not be hot.
     pub fn probe_one(&self, key: &[ArrayRef], key_hash: u64, time: Time, columns: &[usize]) -> Option<Updates> {
         self.rows.home.probe_one(key, key_hash, time, columns)
@@ -106,7 +111,7 @@ impl Reader {
 
     /// See [`Snapshot::widest_row_bytes`].
     pub fn widest_row_bytes(&self) -> usize {
-        self.rows.spread.iter().chain([&self.rows.home]).map(Snapshot::widest_row_bytes).max().unwrap_or(0)
+        self.spines().map(Snapshot::widest_row_bytes).max().unwrap_or(0)
     }
 
     /// See [`Snapshot::estimate_probe`]. The keys must not be hot.

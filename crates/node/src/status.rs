@@ -128,6 +128,8 @@ pub struct NodeStatus {
     pub subscribers: usize,
     /// Queries that it has answered by the short path for lookups.
     pub lookups: u64,
+    /// Scans of its rows that it has answered by the order of their keys.
+    pub ranges: u64,
     /// What it has sent to its peers.
     pub traffic: Traffic,
     pub tasks: Vec<crate::TaskStatus>,
@@ -266,6 +268,7 @@ impl Parts {
             producers: admission.producers(),
             subscribers: self.serving.subscribers(),
             lookups: self.serving.lookups(),
+            ranges: self.serving.ranges_read(),
             traffic: self.network.traffic(),
             tasks: self.meters.tasks.statuses(),
             workers,

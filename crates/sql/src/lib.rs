@@ -56,7 +56,7 @@ pub use keyed::{KeyedWrite, Upsert};
 pub use repr::{
     EnumType, Error, JSON_EXTENSION, PLAIN_TYPES, RelationId, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION,
 };
-pub use scan::{Lane, Scan, SignedStream, Source};
+pub use scan::{KeysNeeded, Lane, Page, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
 pub use statement::{After, ReadOrigin, ResumePoint, SubscribeOptions};
 pub use statement::{

@@ -3,8 +3,10 @@
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
 mod by_values;
+pub(crate) mod explain;
 pub(crate) mod keys;
 mod pieces;
+mod ranges;
 pub(crate) mod summary;
 
 use std::collections::BTreeSet;
@@ -31,6 +33,7 @@ use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
 use crate::{Catalog, Error, Layout, Relation, Result, SqlState};
 use keys::{access_paths, allowed, by_position, combinations, keys, limits};
 pub use pieces::Lane;
+pub use ranges::{KeysNeeded, Page};
 use summary::{Summarizer, Summary};
 
 /// How many rows [`Scan::near`] looks up one by one, and how large their keys may be. Every owner gets the whole list.
@@ -128,7 +131,7 @@ impl Scan {
         predicates: &[Scalar],
     ) -> Result<Self> {
         let safe = Vec::from_iter(predicates.iter().filter(|predicate| !predicate.can_fail()).cloned());
-        Self::of(catalog, relation, columns, &safe, Vec::new())?.only_negative()
+        Self::of(catalog, relation, columns, &safe, Vec::new())?.through_best_order(catalog)?.only_negative()
     }
 
     /// Those of its rows whose count is negative.
@@ -169,9 +172,10 @@ impl Scan {
 
     /// For `EXPLAIN ANALYZE`.
     pub(crate) fn describe(&self) -> String {
+        let name = &self.through.name;
         let how = match &self.keys {
-            Some(keys) => format!("Lookup of {} key(s) in", keys.first().map_or(1, |key| key.len())),
-            None => "Scan of".to_owned(),
+            Some(keys) => format!("Lookup of {} key(s) in {name}", keys.first().map_or(1, |key| key.len())),
+            None => self.describe_range().unwrap_or_else(|| format!("Scan of {name}")),
         };
         let done = match self.request.summary {
             Some(Summary::Groups { .. }) => ", aggregated by its owners",
@@ -179,7 +183,7 @@ impl Scan {
             None if self.filter.is_some() && self.keys.is_none() => ", filtered by its owners",
             None => "",
         };
-        format!("{how} {}{done}", self.through.name)
+        format!("{how}{done}")
     }
 
     /// Whether it goes through all rows, and may give far fewer.

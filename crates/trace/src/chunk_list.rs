@@ -9,12 +9,15 @@ use std::sync::{Arc, OnceLock};
 use repr::HashRange;
 
 use crate::Chunk;
+use crate::key_order::KeyList;
 
 #[derive(Clone, Debug)]
 pub(crate) struct ChunkList {
     chunks: VecDeque<Chunk>,
     /// For each chunk, the size of all before it. It is worked out when it is first needed after a change.
     starts_bytes: OnceLock<Arc<[usize]>>,
+    /// The same for the lists that its chunks point to.
+    pub key_lists: OnceLock<Arc<[Arc<KeyList>]>>,
 }
 
 impl ChunkList {
@@ -22,6 +25,7 @@ impl ChunkList {
     pub fn change(self: &mut Arc<Self>) -> &mut VecDeque<Chunk> {
         let list = Arc::make_mut(self);
         list.starts_bytes.take();
+        list.key_lists.take();
         &mut list.chunks
     }
 
@@ -46,7 +50,7 @@ impl ChunkList {
 
 impl From<Vec<Chunk>> for ChunkList {
     fn from(chunks: Vec<Chunk>) -> Self {
-        Self { chunks: chunks.into(), starts_bytes: OnceLock::new() }
+        Self { chunks: chunks.into(), starts_bytes: OnceLock::new(), key_lists: OnceLock::new() }
     }
 }
 

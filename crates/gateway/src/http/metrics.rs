@@ -28,7 +28,7 @@ const CLUSTER: [Metric<Status>; 7] = [
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 
-const NODE: [Metric<NodeStatus>; 16] = [
+const NODE: [Metric<NodeStatus>; 17] = [
     ("sent_bytes", Counter, "Sent to other nodes", |node| node.traffic.bytes as f64),
     ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
     ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
@@ -40,6 +40,7 @@ const NODE: [Metric<NodeStatus>; 16] = [
     ("disk_bytes", Gauge, "Logs, snapshots and scratch files", |node| node.disk_bytes as f64),
     ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
     ("lookups", Counter, "Queries answered by the short path for lookups", |node| node.lookups as f64),
+    ("ranges", Counter, "Scans answered by the order of keys", |node| node.ranges as f64),
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
     ("scratch_bytes", Gauge, "Files of rows that don't fit in memory", |node| node.scratch_bytes as f64),
     ("cache_hits", Counter, "Chunks on disk that probes found in the cache", |node| node.cache_hits as f64),

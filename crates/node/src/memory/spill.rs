@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use repr::ArrangementId;
 use store::{Folder, Scratch, ScratchChunk, Store};
 use tokio::sync::oneshot::{self, error::TryRecvError};
-use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved, ProbeAids};
+use trace::{Chunk, ChunkCache, ChunkSource, ListDisk, Movable, Moved, ProbeAids};
 
 use super::io_pool::IoPool;
 use super::{Mark, Memory, WAIT_STEP};
@@ -178,6 +178,11 @@ impl Spill {
         Ok(())
     }
 
+    /// Where readers put the order of keys, if it is not to stay in memory.
+    pub fn for_lists(self: &Arc<Self>) -> impl ListDisk + use<> {
+        ForLists(self.clone())
+    }
+
     fn write(self: &Arc<Self>, chunks: &[Bytes]) -> anyhow::Result<Vec<Box<dyn ChunkSource>>> {
         let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         ensure!(self.store.usage()?.fits_scratch(bytes), "the disk is nearly full");
@@ -207,6 +212,18 @@ impl Spill {
 
 fn simulated_budget_bytes() -> Option<u64> {
     host::simulator()?.spill_budget_bytes()
+}
+
+struct ForLists(Arc<Spill>);
+
+impl ListDisk for ForLists {
+    fn is_short_of_memory(&self) -> bool {
+        self.0.is_short()
+    }
+
+    fn write(&self, pages: &[Bytes]) -> Option<Vec<Box<dyn ChunkSource>>> {
+        self.0.write(pages).ok()
+    }
 }
 
 struct Spilled {

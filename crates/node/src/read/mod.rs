@@ -15,6 +15,7 @@ mod owner;
 mod parts;
 mod protocol;
 mod push;
+mod ranges;
 mod relay;
 mod selection;
 mod sieve;
@@ -61,6 +62,7 @@ pub(crate) struct Serving {
     holds: holds::Holds,
     positions: durable::Positions,
     lookups: lookup::Lookups,
+    ranges_read: std::sync::atomic::AtomicU64,
     recent_ticks: ticks::RecentTicks,
     push: push::Push,
     shared_passes: snapshots::SharedPasses,
@@ -80,6 +82,7 @@ impl Serving {
             holds: Default::default(),
             positions: Default::default(),
             lookups: Default::default(),
+            ranges_read: Default::default(),
             recent_ticks: Default::default(),
             push: push::Push::new(memory.limit_bytes()),
             shared_passes: Default::default(),

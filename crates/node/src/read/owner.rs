@@ -202,7 +202,7 @@ impl Serving {
                 }
                 Want::Scan(scan, expected, pass, spines) => {
                     let (budget, _stop) = Budget::until_dropped();
-                    let scan = Arc::new(self.decode(scan, &budget).await?);
+                    let mut scan = self.decode(scan, &budget).await?;
                     let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
                     if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
                         yield Some(Rows::HotKeys(hot));
@@ -211,6 +211,17 @@ impl Serving {
                     let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_COUNTED_KEYS);
                     let can_count = (has_few_keys || spines != Spines::Both) && scan.selects_the_same_rows();
                     let mut way = if can_count { Way::Counted(spines) } else { Way::Uncounted };
+                    // A lookup gives the rows of hot keys in another order than a scan, so neither could go on from the other.
+                    if span.after.is_none() && pass == Pass::Own && (expected.is_empty() || !can_count) {
+                        let mut narrowing = pin!(self.by_key_order(scan, span, &readers, &budget));
+                        scan = loop {
+                            match timeout(SILENCE, &mut narrowing).await {
+                                Ok(narrowed) => break narrowed?,
+                                Err(_) => yield None,
+                            }
+                        };
+                    }
+                    let scan = Arc::new(scan);
                     if pass == Pass::Shared && !way.is_in_order() && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
                         let mut sharing = pin!(self.share_a_pass(scan.clone(), span.through, key_hashes.clone(), readers.clone()));
                         way = loop {
@@ -267,7 +278,7 @@ impl Way {
 
 /// Rows, each batch with its piece if they are read by pieces.
 pub(super) type Selected = Box<dyn Iterator<Item = Result<(Option<Piece>, RecordBatch)>> + Send>;
-type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
+pub(super) type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
 pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) -> Result<Cursor> {
@@ -277,7 +288,13 @@ pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) 
 }
 
 /// One reader's part of that, under some of the scan's `keys`.
-fn read(reader: &Reader, key_hashes: HashRanges, keys: Option<&[ArrayRef]>, scan: &Scan, span: Span) -> Result<Cursor> {
+pub(super) fn read(
+    reader: &Reader,
+    key_hashes: HashRanges,
+    keys: Option<&[ArrayRef]>,
+    scan: &Scan,
+    span: Span,
+) -> Result<Cursor> {
     let read = span.read(scan).within(key_hashes).project(scan.columns());
     Ok(match keys {
         Some(keys) => Box::new(reader.probe(keys, keys.first().map_or(1, |key| key.len()), read).map_err(from_trace)?),
@@ -345,7 +362,10 @@ impl Serving {
     }
 
     /// Runs a step of a scan on another thread, when few enough others are running.
-    async fn in_turn<T: Send + 'static>(&self, step: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    pub(super) async fn in_turn<T: Send + 'static>(
+        &self,
+        step: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let turn = self.scanning.acquire().await;
         let mut step = pin!(read_chunks(step));
         if let Ok(outcome) = timeout(SLOW_STEP_TIME, &mut step).await {

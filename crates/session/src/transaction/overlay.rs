@@ -80,12 +80,12 @@ impl Source for Overlay {
         let committed = self.committed.clone();
         Box::pin(async_stream::try_stream! {
             let mut pending = Pending::new(scan.relation(), writes)?;
-            let candidates = Arc::new(scan.whole_rows()?);
-            let mut batches = if is_new { futures::stream::empty().boxed() } else { committed.scan(candidates.clone()) };
+            let candidates = scan.rows_under_writes(pending.net.len())?;
+            let mut batches = if is_new { futures::stream::empty().boxed() } else { committed.scan(candidates) };
             while let Some(batch) = batches.next().await {
                 yield scan.apply_to(&pending.untouched(&batch?)?)?;
             }
-            yield scan.apply_to(&candidates.apply_to(&pending.into_rows()?)?)?;
+            yield scan.apply_to(&scan.whole_rows()?.apply_to(&pending.into_rows()?)?)?;
         })
     }
 }

@@ -67,6 +67,7 @@ impl Catalog {
                 read.push(relation);
             }
         }
+        lines.extend(crate::scan::explain::ranges(self, &bound.tree));
         for relation in read {
             lines.push(String::new());
             lines.extend(self.explain_relation(relation, remarks)?);

@@ -114,7 +114,7 @@ impl Lane {
             is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()),
             is_arithmetic,
             cannot_fail,
-            wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
+            wants_only_negative: scan.wants_only_negative(),
             sieves: Sieve::all_of(&scan)?,
             integer: scan
                 .equalities

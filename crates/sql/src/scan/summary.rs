@@ -23,8 +23,8 @@ const MAX_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Summary {
     /// The first `keys` outputs, and then the `partials`. Each row counts once. If groups `may_cancel`, those of retracted rows may be
-    /// given too, with partials that add up to zero.
-    Groups { keys: usize, partials: Vec<Partial>, may_cancel: bool },
+    /// given too, with partials that add up to zero. With `only_extremes` there are no keys, and a count need only tell if there is a row.
+    Groups { keys: usize, partials: Vec<Partial>, may_cancel: bool, only_extremes: bool },
     /// The same columns. Each of `order` says whether it descends, and whether NULLs come first.
     Top { order: Vec<(usize, bool, bool)>, limit: usize },
 }
@@ -54,6 +54,9 @@ pub trait Summarizer: Send {
 }
 
 impl Summary {
+    /// Each thread of each owner sends up to so many rows.
+    pub const MAX_TOP_ROWS: usize = 10_000;
+
     /// Whether the summaries of a row's updates add up to that of the row.
     pub fn is_linear(&self) -> bool {
         let is_linear = |partial: &Partial| matches!(partial, Partial::Count(_) | Partial::Sum(_));

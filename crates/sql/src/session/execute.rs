@@ -289,7 +289,8 @@ impl<'a> Executor<'a> {
         let (own, count) = columns.split_at(relation.schema.fields().len());
         let wanted = Vec::from_iter(own.iter().filter(|column| needed.contains(column)));
         let outputs = wanted.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
-        let scan = Arc::new(Scan::of(self.catalog, relation, columns, predicates, outputs)?);
+        let scan =
+            Arc::new(Scan::of(self.catalog, relation, columns, predicates, outputs)?.through_best_order(self.catalog)?);
         let negative = match self.counts {
             _ if !count.is_empty() => Negative::Kept,
             Counts::Positive => Negative::PassedOver,

@@ -15,8 +15,6 @@ use crate::scan::summary::Summary;
 use crate::{Catalog, Relation, Result, Scan, Source};
 pub use groups::Grouping;
 
-/// Each thread of each owner sends up to so many rows.
-const MAX_TOP_ROWS: usize = 10_000;
 /// A summary is charged to nobody, and its size is looked at only between batches.
 const MAX_OUTPUTS: usize = 64;
 
@@ -53,7 +51,8 @@ impl<'a> Selection<'a> {
         let columns = Vec::from_iter(needed.iter().filter(has).cloned());
         let position = |key| columns.iter().position(|column| column == key);
         let order = order.iter().map(|(key, way)| Some((position(key)?, way.descending, way.nulls_first)));
-        let Some(order) = order.collect::<Option<Vec<_>>>().filter(|order| !order.is_empty() && limit <= MAX_TOP_ROWS)
+        let Some(order) =
+            order.collect::<Option<Vec<_>>>().filter(|order| !order.is_empty() && limit <= Summary::MAX_TOP_ROWS)
         else {
             return Ok(None);
         };
@@ -78,6 +77,7 @@ impl<'a> Selection<'a> {
         }
         let scan =
             Scan::of(self.catalog, self.relation, self.columns, self.predicates, outputs)?.summarized(summary)?;
+        let scan = scan.through_best_order(self.catalog)?;
         columns.push(ids.column(crate::DIFF, SqlType::Int64));
         let schema = schema_of(&columns);
         let scanned = Scanned { source: self.source.clone(), scan: Arc::new(scan), schema: schema.clone(), negative };

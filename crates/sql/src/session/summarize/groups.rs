@@ -113,6 +113,9 @@ impl Grouping<'_> {
             && !rest.all_scalars().any(Scalar::can_fail)
             && self.scalars().all(|scalar| summarized.contains(scalar) || !scalar.can_fail());
 
+        let is_extreme = |(_, each): &(Column, Aggregate)| matches!(each.function, Aggregator::Min | Aggregator::Max);
+        let only_extremes = is_whole && self.keys.is_empty() && self.aggregates.iter().all(is_extreme);
+
         let (mut columns, outputs): (Vec<_>, Vec<_>) = carried.keys.into_iter().unzip();
         let keys = outputs.len();
         let weight = rest.weigh(ids, self.counts)?;
@@ -123,7 +126,7 @@ impl Grouping<'_> {
         }
         let (partial_columns, partials): (Vec<_>, Vec<_>) = terms.partials.into_iter().unzip();
         columns.extend(partial_columns);
-        let summary = Summary::Groups { keys, partials, may_cancel };
+        let summary = Summary::Groups { keys, partials, may_cancel, only_extremes };
         let rows = selection.summarized(terms.outputs, summary, columns, Negative::Kept, ids)?;
         Ok(rows.map(|rows| {
             *rest.at_mut(path) = rows;
