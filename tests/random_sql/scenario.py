@@ -134,7 +134,8 @@ def make(seed, queries):
             watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))
     crash = chance.randint(1, STEPS) if chance.random() < 0.05 else None
     watches += [Watch(f"page{number}", maker.page(), "select", 0) for number in range(queries // 6)]
-    return Scenario(tables, tuple((*step, *history.upserts()) for step in steps), tuple(watches), crash)
+    steps = tuple((*step, *history.upserts(number)) for number, step in enumerate(steps))
+    return Scenario(tables, steps, tuple(watches), crash)
 
 
 def _table(chance, name):
@@ -155,6 +156,7 @@ class _History:
         self.chance, self.tables, self.is_large = chance, tables, is_large
         self.live = {table.name: [] for table in tables}  # Rows that are certainly there.
         self.owed = []  # Insertions whose retractions have already been written.
+        self.steps_in_debt = set()
 
     def step(self, number):
         chance, writes, self.owed = self.chance, self.owed, []
@@ -168,12 +170,16 @@ class _History:
             table = chance.choice(bags)
             early = [(self.row(table), chance.choice([1, 1, 2])) for _ in range(chance.randint(1, 3))]
             writes.append(Write(table.name, tuple((row, -count) for row, count in early)))
+            self.steps_in_debt.add(number)
             self.owed.append(Write(table.name, tuple(early)))
         return tuple(writes)
 
-    def upserts(self):
-        """Writes that each have several rows and an `ON CONFLICT`."""
+    def upserts(self, number):
+        """Writes that each have several rows and an `ON CONFLICT`, for the end of a step."""
         chance = self.chance
+        # PostgreSQL can run no statement while a count is negative.
+        if number in self.steps_in_debt:
+            return
         for table in (table for table in self.tables if table.is_upsert and chance.random() < 0.5):
             key = [column for column in table.columns if column.name in table.key]
             rows = [self.row(table) for _ in range(chance.randint(2, 12))]
