@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -81,16 +82,19 @@ impl Scratch {
 }
 
 impl ScratchChunk {
-    /// Reads past the page cache where the file system allows that. `None` if it fails, or is not what was written.
+    /// `None` if that fails, or it is not what was written.
     pub fn read(&self) -> Option<Bytes> {
-        let path = &self.file.path;
+        self.read_part(0..self.size_bytes as usize).filter(|bytes| crc_fast::crc32_iscsi(bytes) == self.checksum)
+    }
+
+    /// Some of its bytes, for a caller that can check them. It reads past the page cache where the file system allows that.
+    pub fn read_part(&self, part: Range<usize>) -> Option<Bytes> {
+        let (path, range) = (&self.file.path, self.offset + part.start as u64..self.offset + part.end as u64);
         let through_page_cache = |_| {
-            let mut bytes = vec![0; self.size_bytes as usize];
-            disk::read_exactly(&disk::open(path)?, &mut bytes, self.offset).map(|()| Bytes::from(bytes))
+            let mut bytes = vec![0; part.len()];
+            disk::read_exactly(&disk::open(path)?, &mut bytes, range.start).map(|()| Bytes::from(bytes))
         };
-        let range = self.offset..self.offset + u64::from(self.size_bytes);
-        let bytes = disk::read_direct(path, range).or_else(through_page_cache).ok()?;
-        (crc_fast::crc32_iscsi(&bytes) == self.checksum).then_some(bytes)
+        disk::read_direct(path, range.clone()).or_else(through_page_cache).ok()
     }
 }
 

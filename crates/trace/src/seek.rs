@@ -285,7 +285,7 @@ fn chunks_at(run: &Run, key_hash: u64) -> Range<usize> {
     let chunks = run.chunks();
     let start = chunks.partition_point(|chunk| chunk.key_hashes().last < key_hash);
     let end = gallop(start..chunks.len(), start, |index| chunks[index].key_hashes().first <= key_hash);
-    if end == start + 1 && !chunks[start].may_have_any(&[key_hash]) { start..start } else { start..end }
+    if end == start + 1 && !chunks[start].may_have(key_hash) { start..start } else { start..end }
 }
 
 /// `None` if the caller must stop until it has been read.

@@ -236,6 +236,10 @@ impl ChunkSource for Spilled {
         self.chunk.read()
     }
 
+    fn read_part(&self, range: std::ops::Range<usize>) -> Option<Bytes> {
+        self.chunk.read_part(range)
+    }
+
     fn report_unreadable(&self) {
         self.spill.have_lost_chunks.store(true, Relaxed);
     }

@@ -3,9 +3,10 @@
 //! A cold chunk never holds its own bytes. [`Chunk::loaded`] gives a resident chunk with the same updates, which lives
 //! for as long as its user, a [`Pin`] or the [`ChunkCache`] keeps it. While it lives, nobody reads it again. A read may be
 //! started ahead on another thread. Whoever needs it waits for that read, or does it if it has not begun. Only
-//! workers don't (`wait`).
+//! workers don't (`wait`). A probe reads only some [pages](super::pages) of a chunk that has them.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::task::Waker;
@@ -17,11 +18,14 @@ use quick_cache::unsync::Cache;
 
 use super::outline::Outline;
 use super::wait::{count_wait, may_block};
-use super::{Chunk, ChunkSource, Shared, Unreadable};
+use super::{Chunk, ChunkSource, KeyBounds, Pages, Shared, Unreadable};
+use crate::Schema;
 use crate::builder::LONE_ROW_BYTES;
 
 /// A read takes whole blocks, into a buffer that starts on one.
 const READ_SLACK_BYTES: usize = 8 << 10;
+/// About what a page takes in the cache beside its bytes.
+const PAGE_SLACK_BYTES: usize = 640;
 /// About what a source takes.
 const SOURCE_BYTES: usize = 96;
 /// One key in 120 that a chunk lacks then costs a read.
@@ -52,10 +56,22 @@ impl Load {
 #[derive(Clone, Debug)]
 pub(crate) struct Pin {
     load: Arc<Load>,
+    /// What it weighs in the cache.
     size_bytes: usize,
 }
 
 impl Pin {
+    /// Does the `read` if nobody has begun it.
+    fn wait(&self, read: impl FnOnce() -> Option<Chunk>) -> Chunk {
+        let loaded = self.load.outcome.get().map(|(chunk, _)| chunk).unwrap_or_else(|| {
+            let began = Instant::now();
+            let loaded = self.load.finish(read);
+            count_wait(began.elapsed());
+            loaded
+        });
+        loaded.clone().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
+    }
+
     pub fn read_at(&self) -> Option<Instant> {
         self.load.outcome.get().map(|(_, ended)| *ended)
     }
@@ -95,7 +111,7 @@ struct BySize;
 
 impl Weighter<u64, Pin> for BySize {
     fn weight(&self, _: &u64, pin: &Pin) -> u64 {
-        (pin.size_bytes + READ_SLACK_BYTES) as u64
+        pin.size_bytes as u64
     }
 }
 
@@ -139,9 +155,12 @@ impl ChunkCache {
 pub(crate) struct Cold {
     source: Box<dyn ChunkSource>,
     cache: Arc<ChunkCache>,
-    /// Its key in the cache.
+    /// Its key in the cache. Those of its pages follow.
     id: u64,
     load: Mutex<Weak<Load>>,
+    pub pages: Option<Pages>,
+    /// Around all its keys, among others.
+    pub bounds: KeyBounds,
     /// Has all its key hashes, among others.
     pub filter: Option<Arc<BloomFilter>>,
     /// Its share of that.
@@ -153,14 +172,15 @@ pub(crate) struct Cold {
 }
 
 impl Cold {
-    pub fn new(source: Box<dyn ChunkSource>, cache: Arc<ChunkCache>) -> Self {
-        let id = cache.next_id.fetch_add(1, Relaxed);
-        let (load, outline) = Default::default();
-        Self { source, cache, id, load, filter: None, filter_bytes: 0, is_borrowed: false, outline }
+    pub fn new(source: Box<dyn ChunkSource>, cache: Arc<ChunkCache>, pages: Option<Pages>) -> Self {
+        let id = cache.next_id.fetch_add(1 + pages.as_ref().map_or(0, Pages::len) as u64, Relaxed);
+        let (load, bounds, outline) = Default::default();
+        Self { source, cache, id, load, pages, bounds, filter: None, filter_bytes: 0, is_borrowed: false, outline }
     }
 
     /// Also says whether it is the only pin, so that no read has been asked for.
     fn pin(&self, size_bytes: usize) -> (Pin, bool) {
+        let size_bytes = size_bytes + READ_SLACK_BYTES;
         let mut current = self.load.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(load) = current.upgrade() {
             return (Pin { load, size_bytes }, false);
@@ -184,11 +204,32 @@ impl Cold {
         self.cache.read_bytes.fetch_add(chunk.summary.encoded_bytes.into(), Relaxed);
         chunk.read_from(&*self.source)
     }
+
+    /// Reads `wanted`, which are some of its pages in order, all at once. `take` is given each, unless that is damaged.
+    fn read_pages(&self, schema: &Schema, wanted: &[usize], mut take: impl FnMut(usize, &dyn Fn() -> Option<Chunk>)) {
+        let pages = self.pages.as_ref().expect("only a chunk that has pages is asked for some");
+        let range = pages.bytes_of(wanted[0]..wanted[wanted.len() - 1] + 1);
+        let bytes = LazyCell::new(|| {
+            self.cache.read_bytes.fetch_add(range.len() as u64, Relaxed);
+            self.source.read_part(range.clone())
+        });
+        for (at, &page) in wanted.iter().enumerate() {
+            take(at, &|| {
+                // Whoever happens to need it is not charged. A block that was refused would pass for damage.
+                let chunk = heap::uncounted(|| pages.parse(schema, page, bytes.as_ref()?, range.start));
+                if chunk.is_none() {
+                    self.source.report_unreadable();
+                }
+                chunk
+            });
+        }
+    }
 }
 
 impl Drop for Cold {
     fn drop(&mut self) {
-        self.cache.pins().remove(&self.id);
+        let mut pins = self.cache.pins();
+        (0..=self.pages.as_ref().map_or(0, Pages::len) as u64).for_each(|part| _ = pins.remove(&(self.id + part)));
     }
 }
 
@@ -204,6 +245,15 @@ impl Chunk {
         self.shared.cold.as_deref()
     }
 
+    pub(crate) fn pages(&self) -> Option<&Pages> {
+        self.cold()?.pages.as_ref()
+    }
+
+    /// About what a probe for so many `keys` reads of it.
+    pub(crate) fn probed_bytes(&self, keys: usize) -> usize {
+        self.pages().map_or(self.size_bytes(), |pages| self.size_bytes() / pages.len() * keys.min(pages.len()))
+    }
+
     /// Whether it is in memory, and need not be.
     pub fn is_spillable(&self) -> bool {
         self.cold().is_none()
@@ -217,13 +267,14 @@ impl Chunk {
     /// The memory that it takes.
     pub(crate) fn resident_bytes(&self) -> usize {
         let Some(cold) = self.cold() else { return self.size_bytes() };
-        size_of::<Self>() + size_of::<Shared>() + size_of::<Cold>() + SOURCE_BYTES + cold.filter_bytes as usize
+        let aids_bytes = cold.filter_bytes as usize + cold.pages.as_ref().map_or(0, Pages::resident_bytes);
+        size_of::<Self>() + size_of::<Shared>() + size_of::<Cold>() + SOURCE_BYTES + aids_bytes
     }
 
-    /// False only if it has none of `key_hashes`. Nothing is read.
-    pub(crate) fn may_have_any(&self, key_hashes: &[u64]) -> bool {
+    /// False only if it does not have `key_hash`. Nothing is read.
+    pub(crate) fn may_have(&self, key_hash: u64) -> bool {
         let filter = self.cold().and_then(|cold| cold.filter.as_ref());
-        filter.is_none_or(|filter| key_hashes.iter().any(|&key_hash| filter.contains_hash(filter_hash(key_hash))))
+        filter.is_none_or(|filter| filter.contains_hash(filter_hash(key_hash)))
     }
 
     /// Itself, or if it is cold a resident chunk with its updates. Unwinds with [`Unreadable`] if they can't be read.
@@ -238,18 +289,64 @@ impl Chunk {
         if is_new {
             cold.keep_in_cache(&pin);
         }
-        let loaded = pin.load.outcome.get().map(|(chunk, _)| chunk).unwrap_or_else(|| {
-            let began = Instant::now();
-            let loaded = pin.load.finish(|| cold.read(&self.shared));
-            count_wait(began.elapsed());
-            loaded
-        });
-        loaded.clone().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
+        pin.wait(|| cold.read(&self.shared))
     }
 
-    /// If it is cold, reads it from its disk though it may be in memory, and keeps nothing.
+    /// The `page` that [`Self::read_pages`] gave `pin` for. Unwinds with [`Unreadable`] if it can't be read.
+    pub(crate) fn loaded_page(&self, page: usize, pin: &Pin) -> Self {
+        pin.wait(|| self.read_page(page))
+    }
+
+    fn read_page(&self, page: usize) -> Option<Self> {
+        let mut chunk = None;
+        self.cold()?.read_pages(self.schema(), &[page], |_, read| chunk = read());
+        chunk
+    }
+
+    /// Like [`Self::read_for_probe`], for the `wanted` pages, which rise. Gives a pin for each.
+    pub(crate) fn read_pages(&self, wanted: &[usize], is_needed_now: bool) -> Vec<Pin> {
+        let Some((cold, pages)) = self.cold().zip(self.pages()) else { return Vec::new() };
+        // A block that was refused would leave the cache half changed.
+        heap::uncounted(|| {
+            let (mut unread, mut loads, mut cached) = (Vec::new(), Vec::new(), cold.cache.pins());
+            let pin = |&page: &usize| {
+                let id = cold.id + 1 + page as u64;
+                let known = cached.get(&id).cloned();
+                // Its last reader may have left it for itself to read, and then gone away.
+                if let Some(pin) = known.as_ref().filter(|pin| pin.is_read()) {
+                    return pin.clone();
+                }
+                let pin = known.unwrap_or_else(|| {
+                    let size_bytes = pages.bytes_of(page..page + 1).len() + PAGE_SLACK_BYTES;
+                    let pin = Pin { load: Arc::default(), size_bytes };
+                    cached.insert(id, pin.clone());
+                    pin
+                });
+                unread.push(page);
+                loads.push(Arc::downgrade(&pin.load));
+                pin
+            };
+            let pins = Vec::from_iter(wanted.iter().map(pin));
+            drop(cached);
+            let count = if unread.is_empty() { &cold.cache.hits } else { &cold.cache.misses };
+            count.fetch_add(1, Relaxed);
+            if unread.len() > usize::from(is_needed_now && may_block()) {
+                let chunk = self.clone();
+                (cold.cache.spawn)(Box::new(move || {
+                    let finish =
+                        |at: usize, read: &dyn Fn() -> _| _ = loads[at].upgrade().map(|load| _ = load.finish(read));
+                    chunk.cold().expect("it was cold").read_pages(chunk.schema(), &unread, finish);
+                }));
+            }
+            pins
+        })
+    }
+
+    /// If it is cold, reads what a probe would from its disk though that may be in memory, and keeps nothing.
     pub(crate) fn read_past_cache(&self) {
-        drop(self.cold().and_then(|cold| cold.read(&self.shared)));
+        drop(
+            self.cold().and_then(|cold| if cold.pages.is_some() { self.read_page(0) } else { cold.read(&self.shared) }),
+        );
     }
 
     /// If it is cold, has another thread read it.

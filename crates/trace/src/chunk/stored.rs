@@ -4,11 +4,12 @@
 //! can take over any amount of data at a cost that follows the number of chunks. The first read of the bytes blocks
 //! until the source has given them. They are never believed unless they are whole and match the summary.
 
-use super::{Chunk, ChunkCache, Cold, Shared, Trie, format};
+use super::{Chunk, ChunkCache, Cold, KeyBounds, Shared, Trie, format};
 use crate::{Error, Result, Schema};
 use bytes::Bytes;
 use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 /// What is known of a chunk without its bytes.
@@ -42,6 +43,10 @@ impl ChunkSummary {
 pub trait ChunkSource: Send + Sync {
     /// The bytes, in an allocation of their own, unless they can't be read or their checksum is wrong.
     fn read(&self) -> Option<Bytes>;
+    /// Some of them, which need not have been checked.
+    fn read_part(&self, range: Range<usize>) -> Option<Bytes> {
+        self.read().filter(|all| range.end <= all.len()).map(|all| all.slice(range))
+    }
     /// Says that they will soon be read.
     fn prefetch(&self) {}
     /// If it names a cache, the chunk is cold, and does not keep its bytes.
@@ -75,7 +80,7 @@ impl Chunk {
         }
         let mut shared = Shared { was_stored: true, ..Shared::unread(schema, summary) };
         match source.cache() {
-            Some(cache) => shared.cold.insert(Box::new(Cold::new(source, cache))).is_borrowed = true,
+            Some(cache) => shared.cold.insert(Box::new(Cold::new(source, cache, None))).is_borrowed = true,
             None => shared.source = Mutex::new(Some(source)),
         }
         Ok(Self::of(shared))
@@ -83,7 +88,9 @@ impl Chunk {
 
     /// A cold chunk in the place of this one, whose bytes have been written to `source`.
     pub fn spilled(&self, source: Box<dyn ChunkSource>, cache: &Arc<ChunkCache>) -> Self {
-        self.to_cold(Cold::new(source, cache.clone()))
+        let mut cold = Cold::new(source, cache.clone(), None);
+        cold.bounds = KeyBounds::of_chunks([self]);
+        self.to_cold(cold)
     }
 
     pub fn summary(&self) -> ChunkSummary {
@@ -134,7 +141,10 @@ impl Shared {
     /// The chunk with its bytes, unless `source` can't give them, which it is then told.
     pub(super) fn read_from(&self, source: &dyn ChunkSource) -> Option<Chunk> {
         // Whoever happens to need it is not charged. A block that was refused would pass for damage.
-        let chunk = heap::uncounted(|| format::parse(&self.schema, source.read()?).ok());
+        let chunk = heap::uncounted(|| match self.cold.as_ref().and_then(|cold| cold.pages.as_ref()) {
+            Some(pages) => pages.join(&self.schema, &source.read()?),
+            None => format::parse(&self.schema, source.read()?).ok(),
+        });
         let chunk = chunk.filter(|chunk| chunk.summary() == self.summary);
         if chunk.is_none() {
             source.report_unreadable();

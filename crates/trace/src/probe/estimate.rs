@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::search::chunks_needed;
+use super::screen::Screen;
 use crate::{Chunk, Read, Snapshot};
 
 /// A key within the bounds of a chunk of narrower rows is simply taken to be there.
@@ -25,7 +25,7 @@ impl Snapshot {
         let mut row_bytes = vec![0; key_hashes.len()];
         let mut cold_chunks = Vec::new();
         for run in &self.runs {
-            for (index, asked) in chunks_needed(run, &Read::all(), key_hashes, None) {
+            for (index, asked) in Screen::new(run, None).chunks_needed(&Read::all(), key_hashes, None) {
                 let chunk = &run.chunks()[index];
                 let bytes = chunk.row_bytes();
                 for key in asked.filter(|&key| bytes < MIN_SOUGHT_ROW_BYTES || may_have(chunk, key_hashes[key])) {
@@ -41,7 +41,7 @@ impl Snapshot {
 fn may_have(chunk: &Chunk, key_hash: u64) -> bool {
     match chunk.is_loaded() {
         true => !chunk.rows_in(repr::HashRange::new(key_hash, key_hash)).is_empty(),
-        false => chunk.may_have_any(&[key_hash]),
+        false => chunk.may_have(key_hash),
     }
 }
 

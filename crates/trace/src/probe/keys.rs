@@ -1,7 +1,7 @@
 //! The keys that a probe asks for: each once, in batch order, with the probing rows that have it.
 
 use crate::Schema;
-use crate::chunk::gallop;
+use crate::chunk::{KeyBounds, gallop};
 use crate::hash::{self, Row};
 use crate::order::Order;
 use crate::rows::Rows;
@@ -10,6 +10,7 @@ use crate::sort_buffer::SortBuffer;
 use arrow::buffer::NullBuffer;
 use repr::{HashRange, HashRanges};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 /// What [`Keys::of_rows`] gives for an update that only shares a key hash with a key.
 pub(super) const NO_KEY: u32 = u32::MAX;
@@ -25,6 +26,7 @@ pub(super) struct Keys {
     pub is_exact: bool,
     /// No update that is still to come is under an earlier key.
     next: usize,
+    bounds: OnceLock<KeyBounds>,
 }
 
 impl Keys {
@@ -47,7 +49,7 @@ impl Keys {
         let (is_sorted, is_exact) = (key_hashes.is_sorted(), hash::key_hashes_identify(schema, &rows));
         if is_sorted && is_exact && possible.is_none() && within.covers(HashRange::ALL) {
             let starts = dedup(&mut key_hashes);
-            return Self { probes, rows, key_hashes, starts, is_exact, next: 0 };
+            return Self { probes, rows, key_hashes, starts, is_exact, next: 0, bounds: OnceLock::new() };
         }
         if !is_sorted {
             let mut order = Order::default();
@@ -83,7 +85,12 @@ impl Keys {
         starts.truncate(keys);
         let key_hashes = starts.iter().map(|&start| key_hash(probes[start as usize])).collect();
         starts.push(probes.len() as u32);
-        Self { probes, rows, key_hashes, starts, is_exact, next: 0 }
+        Self { probes, rows, key_hashes, starts, is_exact, next: 0, bounds: OnceLock::new() }
+    }
+
+    /// Only a search of cold chunks needs them.
+    pub fn bounds(&self, schema: &Schema) -> &KeyBounds {
+        self.bounds.get_or_init(|| KeyBounds::of_rows(schema, &self.rows))
     }
 
     pub fn forget_last(&mut self) {

@@ -15,14 +15,10 @@ use fastbloom::BloomFilter;
 use repr::{HashRange, Time};
 
 use super::Spine;
-use crate::chunk::{Cold, FILTER_BITS_PER_KEY, filter_hash};
+use crate::chunk::{Cold, FILTER_BITS_PER_KEY, KeyBounds, Paged, Pager, filter_hash};
 use crate::run::{Run, Tally};
-use crate::scratch::Scratch;
 use crate::{Chunk, ChunkCache, ChunkSource};
 
-/// The size of the chunks that are spilled for frequent probes. Their summaries then take a hundredth of them. Smaller ones
-/// would be read into the allocator's small blocks, which each reading thread keeps for itself.
-const PROBED_CHUNK_BYTES: usize = 32 << 10;
 const HEAT_HALF_LIFE_MS: u64 = 60_000;
 
 /// How many keys a spine has been probed for of late.
@@ -71,7 +67,7 @@ impl Movable {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProbeAids {
     None,
-    /// The chunks are cut small, and all runs but the largest get filters. A key that exists then costs one small read.
+    /// The chunks are cut into pages, and all runs but the largest get filters. A key that exists then costs one small read.
     ForPresentKeys,
     /// The largest get filters too. A key that does not exist then costs none.
     ForAbsentKeys,
@@ -141,24 +137,28 @@ impl Move {
         write: impl FnOnce(&[Bytes]) -> Result<Vec<Box<dyn ChunkSource>>, E>,
     ) -> Result<Moved, E> {
         let _pins = Vec::from_iter(self.chunks.iter().map(Chunk::read_ahead));
-        let loaded = self.chunks.iter().map(|chunk| chunk.loaded().into_owned());
+        let loaded = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.loaded().into_owned()));
         let aids = if self.is_probed { aids } else { ProbeAids::None };
-        let mut groups = Vec::from_iter(loaded.map(|chunk| {
-            if aids > ProbeAids::None && !chunk.ends_with_huge_row() { cut(&chunk) } else { vec![chunk] }
-        }));
+        let mut pager = Pager::default();
+        let groups =
+            Vec::from_iter(loaded.iter().map(|chunk| match aids > ProbeAids::None && !chunk.ends_with_huge_row() {
+                true => pager.cut(chunk),
+                false => vec![Paged::whole(chunk.clone())],
+            }));
         let aids_with_filter = if self.is_sparse { ProbeAids::ForPresentKeys } else { ProbeAids::ForAbsentKeys };
-        let filter = (aids >= aids_with_filter).then(|| Arc::new(filter_of(&groups.concat())));
-        let bytes = Vec::from_iter(groups.iter().flatten().map(Chunk::as_bytes));
-        let sources = write(&bytes)?;
+        let filter = (aids >= aids_with_filter).then(|| Arc::new(filter_of(&loaded)));
+        let bounds = KeyBounds::of_chunks(&loaded);
+        let bytes = Vec::from_iter(groups.iter().flatten().map(|paged| paged.bytes.clone()));
+        let mut sources = write(&bytes)?.into_iter();
         assert_eq!(sources.len(), bytes.len(), "each chunk has a source");
         let filter_bytes = filter.as_ref().map_or(0, |filter| filter.num_bits() / 8 / bytes.len()) as u32;
-        for (chunk, source) in groups.iter_mut().flatten().zip(sources) {
-            let mut cold = Cold::new(source, cache.clone());
-            cold.filter.clone_from(&filter);
-            cold.filter_bytes = filter_bytes;
-            *chunk = chunk.to_cold(cold);
-        }
-        Ok(self.replace_by(groups))
+        let to_cold = |(Paged { chunk, pages, .. }, source)| {
+            let mut cold = Cold::new(source, cache.clone(), pages);
+            (cold.bounds, cold.filter, cold.filter_bytes) = (bounds.clone(), filter.clone(), filter_bytes);
+            chunk.to_cold(cold)
+        };
+        let groups = groups.into_iter().map(|group| group.into_iter().zip(&mut sources).map(to_cold).collect());
+        Ok(self.replace_by(groups.collect()))
     }
 
     fn replace_by(self, groups: Vec<Vec<Chunk>>) -> Moved {
@@ -177,19 +177,6 @@ impl Moved {
     pub(crate) fn replacement(&self, chunk: &Chunk) -> Option<&[Chunk]> {
         self.replacements.get(&chunk.address()).map(|(_, new)| &new[..])
     }
-}
-
-fn cut(chunk: &Chunk) -> Vec<Chunk> {
-    let parts = (chunk.size_bytes() / PROBED_CHUNK_BYTES).max(1);
-    let rows = chunk.len().div_ceil(parts);
-    Scratch::with(chunk.schema(), |Scratch { builder, .. }| {
-        let mut chunks = Vec::new();
-        for start in (0..chunk.len()).step_by(rows) {
-            builder.copy(chunk, start..chunk.len().min(start + rows), &mut chunks);
-            builder.flush(chunk.schema(), &mut chunks);
-        }
-        chunks
-    })
 }
 
 fn filter_of(chunks: &[Chunk]) -> BloomFilter {

@@ -64,6 +64,16 @@ impl Disk {
     }
 }
 
+impl ListDisk for Disk {
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
+    fn write(&self, pages: &[Bytes]) -> Option<Vec<Box<dyn ChunkSource>>> {
+        Some(pages.iter().map(|bytes| Box::new(Written(bytes.clone(), self.faults.clone())) as _).collect())
+    }
+}
+
 fn spine_of(rows: i64) -> Spine {
     let mut spine = Spine::new(&numbers_schema());
     spine.push(numbers(0..rows, |id| id, 1, 1));
@@ -108,6 +118,45 @@ fn a_lookup_reads_one_chunk_however_many_small_runs_are_cold_and_none_the_second
     assert!(first.hits + first.misses < 26, "{first:?}");
     look_up();
     assert_eq!(disk.cache.stats().misses, first.misses);
+}
+
+/// It has been probed, and its values don't pack.
+fn paged_spine(disk: &Disk) -> Spine {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..400_000, |id| id.wrapping_mul(0x1E37_79B9_7F4A_7C15), 1, 1));
+    count_under(&spine, 0..1000);
+    disk.take_all(&mut spine);
+    spine
+}
+
+#[test]
+fn keys_beyond_a_runs_bounds_cost_no_read_and_others_one_page() {
+    let disk = Disk::new(0, true);
+    let spine = paged_spine(&disk);
+    assert_eq!((count_under(&spine, 400_000..450_000), count_under(&spine, -9000..0), disk.read_bytes()), (0, 0, 0));
+    assert_eq!(count_under(&spine, 399_990..450_000), 10);
+    assert!((1..10 * 6000).contains(&disk.read_bytes()), "{}", disk.read_bytes());
+    assert_eq!((count_under(&spine, 0..400_000), count(&spine)), (400_000, 400_000));
+}
+
+#[test]
+fn a_chunk_that_is_joined_from_its_pages_can_be_saved_under_its_summary() {
+    let disk = Disk::new(0, true);
+    let saved = paged_spine(&disk).snapshot().compact(repr::HashRange::ALL, Read::all());
+    for chunk in saved.flatten() {
+        assert_eq!(Chunk::decode(&numbers_schema(), chunk.as_bytes()).unwrap().summary(), chunk.summary());
+    }
+}
+
+#[test]
+fn a_damaged_page_is_reported_and_gives_no_answer() {
+    let disk = Disk::new(0, true);
+    let spine = paged_spine(&disk);
+    disk.faults.is_damaged.store(true, Relaxed);
+    for read in [count, |spine: &Spine| count_under(spine, 7..8)] {
+        assert!(catch_unwind(AssertUnwindSafe(|| read(&spine))).unwrap_err().is::<Unreadable>());
+        assert!(disk.faults.was_reported.swap(false, Relaxed));
+    }
 }
 
 #[test]

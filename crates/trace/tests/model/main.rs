@@ -7,6 +7,7 @@ mod fronts;
 mod garbage;
 mod huge_rows;
 mod key_hashes;
+mod key_order;
 mod projections;
 mod reference;
 mod searches;
