@@ -56,6 +56,10 @@ def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(sta
     assert cold_bytes(node) > 250 * MIB
     for number in range(0, 120, 7):
         assert node.sql(f"SELECT h FROM t WHERE id = {number * BATCH_ROWS + 5}") == [(batch(number)["h"][5],)]
+        page = f"SELECT h FROM t WHERE id > {number * BATCH_ROWS + 5} ORDER BY id LIMIT 3"
+        assert node.sql(page) == [(it,) for it in batch(number)["h"][6:9]]
+    assert node.sql("SELECT min(id), max(id) FROM t") == [(0, 120 * BATCH_ROWS - 1)]
+    assert node.status()["nodes"][0]["ranges"] > 0
 
     node.sql("CREATE TABLE watched (g BIGINT NOT NULL)")
     node.sql("CREATE MATERIALIZED VIEW v AS SELECT g, count(*) AS n, max(a) AS top FROM t JOIN watched USING (g) GROUP BY g")

@@ -51,9 +51,9 @@ def test_random_upserts_change_and_return_what_postgresql_does(cluster, postgres
                     for it in keys
                 ]
                 parameters = [(0, cell) for row in rows for cell in row] if chance.random() < 0.4 else ()
-                places = (f"${n}" for n in range(1, len(parameters) + 1))
-                spell = (lambda _: next(places)) if parameters else quoted
-                values = ", ".join(f"({', '.join(map(spell, row))})" for row in rows)
+                places = [[f"${4 * at + n}" for n in range(1, 5)] for at in range(len(rows))]
+                cells = places if parameters else [map(quoted, row) for row in rows]
+                values = ", ".join(f"({', '.join(row)})" for row in cells)
                 text = f"INSERT INTO t (a, b, n, s) VALUES {values} ON CONFLICT {clause}{chance.choice(RETURNED)}"
                 statements.append((text, parameters))
             statements += [("COMMIT", ())] * bool(level)

@@ -28,7 +28,7 @@ pub struct KeyRange {
 impl KeyRange {
     pub const ALL: Self = Self { start: Vec::new(), end: None };
 
-    /// The keys whose leading columns have the `values`, of which each has one row. None is NULL, unless it ends a key.
+    /// The keys whose leading columns have the `values`, of which each has one row.
     pub fn starting_with(values: &[ArrayRef]) -> Result<Self> {
         if values.is_empty() {
             return Ok(Self::ALL);

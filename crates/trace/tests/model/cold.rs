@@ -120,10 +120,10 @@ fn a_lookup_reads_one_chunk_however_many_small_runs_are_cold_and_none_the_second
     assert_eq!(disk.cache.stats().misses, first.misses);
 }
 
-/// It has been probed, and its values don't pack.
+/// It has been probed.
 fn paged_spine(disk: &Disk) -> Spine {
     let mut spine = Spine::new(&numbers_schema());
-    spine.push(numbers(0..400_000, |id| id.wrapping_mul(0x1E37_79B9_7F4A_7C15), 1, 1));
+    spine.push(numbers(0..400_000, |id| id, 1, 1));
     count_under(&spine, 0..1000);
     disk.take_all(&mut spine);
     spine

@@ -39,7 +39,7 @@ fn a_walk_gives_the_keys_of_a_range_in_order_amid_merges_and_moves() {
         for time in 1..25 {
             let first = chance.random_range(-200_000..200_000);
             let keys = first..first + [1, 300, 9000, 150_000][chance.random_range(0..if time < 6 { 4 } else { 3 })];
-            spine.push(numbers(keys.clone(), |id| id * 31, time, 1));
+            spine.push(numbers(keys.clone(), |id| id, time, 1));
             written.extend(keys);
             spine.commit(Time(time));
             spine.set_since(Time(time));
