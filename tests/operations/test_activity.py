@@ -79,7 +79,8 @@ def test_explain_analyze_says_what_each_scan_gave_and_how_long_it_took(db):
     assert re.search(r"Scan of t, aggregated by its owners: \d\d? row\(s\) in T", grouped)
     assert grouped.endswith("Computing on this node: 3 row(s) in T\nPlanning Time: T\nExecution Time: T")
     assert "Scan of t, filtered by its owners: 333 row(s)" in analyzed("EXPLAIN (ANALYZE) SELECT k FROM t WHERE g = %s", 2)
-    assert "Scan of t, ranked by its owners" in analyzed("EXPLAIN ANALYZE VERBOSE SELECT k FROM t ORDER BY k LIMIT 2")
+    assert "Scan of t, ranked by its owners" in analyzed("EXPLAIN ANALYZE VERBOSE SELECT k FROM t ORDER BY g LIMIT 2")
+    assert "by key in t, ranked by its owners" in analyzed("EXPLAIN ANALYZE SELECT k FROM t ORDER BY k LIMIT 2")
     with pytest.raises(errors.FeatureNotSupported):
         db.execute("EXPLAIN ANALYZE DELETE FROM t")
     with pytest.raises(errors.DivisionByZero):
