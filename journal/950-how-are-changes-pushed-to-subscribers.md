@@ -56,7 +56,7 @@ By `benchmarks.many_nodes`, in the tests' build, on a machine with three to five
 | Packets | 7.55 | 5.19 |
 | p99, ms | 834 | **1,199** |
 
-Subscribers after the first now add almost no packets between nodes. Against the old build with one subscriber, each of the 300 cost 390 to 760 µs a tick, and now 130 to 340, of which most is the rounds' fixed cost. That is not the floor of 25.
+Subscribers after the first now add almost no packets between nodes. Against the old build with one subscriber, each of the 300 cost 390 to 760 µs a tick, and now 130 to 340, with the rounds' fixed cost. That is not the floor of 25.
 We did not expect one subscriber to cost a tenth more. Both such figures are single runs, but they agree, and the packets explain some of it. No release build and no cluster of 64 nodes was measured.
 
 **What is left is in the gateway.** Four nodes with 1,000 subscribers and 50,000 updates a second took 205 µs for each subscriber and tick, with all other work included. The profile is flat:
@@ -69,7 +69,7 @@ Each subscriber has its own connection, and so its own write in each tick, and i
 
 ## The cost
 
-- One subscriber makes every node take part in every round, where a poll for one key went to one owner. Nodes without interests could be sent only every few rounds' news, which was not built.
+- One subscriber makes every node take part in every round, where a poll for one key went to one owner.
 - All views' subscribers share a round. So its work is bounded: 4 million updates a worker, and 250 ms for all filters. Slow filters can delay everyone by that much.
 - Every node keeps every interest, within a sixteenth of its memory. Those beyond that are fetched in each round.
 
