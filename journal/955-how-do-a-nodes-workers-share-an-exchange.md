@@ -56,8 +56,15 @@ Tails cost the workers' threads almost nothing, so that column is the exchange's
 
 One client's `UPDATE` on three nodes of four workers ran 140 times a second, against 143.
 
-At full speed, both builds ran at once on the same three cores. Four nodes of one worker had 1.05, 1.18 and 0.98 of the old rate. Two nodes of two workers had
-0.76, 0.79, 0.83, 0.94, 0.95, 1.03, 1.06 and 1.22, so **a loss there, on crowded cores, is not ruled out.** The passes between threads would explain one.
+At full speed, with two copies, in turn on four quiet cores for 6 s each, in millions of updates a second:
+
+| | Before | Now |
+| --- | --- | --- |
+| Four nodes of one worker | 7.08, 6.55, 6.65 | 6.83, 7.10, 6.55 |
+| Two nodes of two | 5.50, 6.30, 7.46 | 7.70, 7.33, 7.25 |
+
+We also ran both builds at once on the same three busy cores. Four nodes then had 1.05, 1.18 and 0.98 of the old rate. Two nodes of two had
+0.76, 0.79, 0.83, 0.94, 0.95, 1.03, 1.06 and 1.22, so **a loss on crowded cores is not ruled out.** The passes between threads would explain one.
 
 ## What is left
 

@@ -33,7 +33,7 @@ fn updates(columns: &[&[i64]], diff: i64) -> Updates {
     Updates::new(arrays.collect(), Time::MIN, vec![diff; columns[0].len()])
 }
 
-fn start(radices: &[u32]) -> Vec<Worker> {
+fn start(radices: &[u32], workers: &[u32]) -> Vec<Worker> {
     let mut plan = Plan::default();
     let column = || vec![Column::new(DataType::Int64, false)];
     plan.add_upsert_table(TABLE, Schema::new(column(), column()).unwrap()).unwrap();
@@ -41,12 +41,12 @@ fn start(radices: &[u32]) -> Vec<Worker> {
     let enter = |(me, exchange)| {
         let mut worker = Worker::default();
         // The last owns nothing, and must still get its answers.
-        let routes = Routes::even(radices.iter().product::<u32>() - 1);
+        let routes = Routes::even(workers.iter().sum::<u32>() - 1);
         worker.enter(routes, WorkerId(me), Box::new(exchange), Time(1), plan.clone());
         worker.rebuild(Time(1));
         worker
     };
-    (0..).zip(LocalExchange::connect(radices, 1)).map(enter).collect()
+    (0..).zip(LocalExchange::connect_nodes(radices, workers, 1, 2)).map(enter).collect()
 }
 
 /// What each worker has heard, once all are idle.
@@ -77,9 +77,18 @@ fn stored(workers: &[Worker], time: Time) -> Vec<(i64, i64)> {
 
 #[test]
 fn upserts_then_edits_then_whole_inserts_take_effect_however_many_hops_lie_between_workers() {
-    for radices in [&[2][..], &[5], &[2, 3], &[2, 2, 2]] {
+    let shapes: [(&[u32], &[u32]); 7] = [
+        (&[2], &[1; 2]),
+        (&[5], &[1; 5]),
+        (&[2, 3], &[1; 6]),
+        (&[2, 2, 2], &[1; 8]),
+        (&[], &[3]),
+        (&[2], &[2, 3]),
+        (&[2, 2], &[3, 1, 2, 2]),
+    ];
+    for (radices, workers) in shapes {
         let mut random = StdRng::seed_from_u64(radices.len() as u64);
-        let mut workers = start(radices);
+        let mut workers = start(radices, workers);
         let mut table = BTreeMap::new();
         let mut refusals_seen = BTreeSet::new();
         for time in (2..150).map(Time) {

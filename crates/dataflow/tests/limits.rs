@@ -1,8 +1,8 @@
 //! What happens at the edges: huge keys and fan-outs, overflow, holds, damaged frames and idle ticks.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
@@ -200,10 +200,14 @@ struct Bench {
     workers: Vec<Worker>,
     events: Vec<Event>,
     finishes: Arc<AtomicUsize>,
+    /// The sender of each frame that has left its node.
+    senders: Arc<Mutex<Vec<WorkerId>>>,
 }
 
 struct Watched {
     inner: LocalExchange,
+    me: WorkerId,
+    senders: Arc<Mutex<Vec<WorkerId>>>,
     finishes: Arc<AtomicUsize>,
     spoils_frames: bool,
 }
@@ -233,6 +237,7 @@ impl Exchange for Watched {
         if self.spoils_frames {
             frame.chunks[0] = frame.chunks[0].iter().map(|byte| byte ^ 1).collect();
         }
+        self.senders.lock().unwrap().extend((self.node(to) != self.node(self.me)).then_some(self.me));
         self.inner.send(stream, to, frame);
     }
 
@@ -260,15 +265,21 @@ impl Bench {
     }
 
     fn of(count: u32, plan: Plan, tuning: Tuning, spoils_frames: bool) -> Bench {
-        let (plan, finishes) = (Arc::new(plan), Arc::<AtomicUsize>::default());
-        let workers = (0..).zip(LocalExchange::connect(&[count], 1 << 16)).map(|(me, inner)| {
+        Bench::on(LocalExchange::connect(&[count], 1 << 16), plan, tuning, spoils_frames)
+    }
+
+    fn on(exchanges: Vec<LocalExchange>, plan: Plan, tuning: Tuning, spoils_frames: bool) -> Bench {
+        let (plan, finishes, count) = (Arc::new(plan), Arc::<AtomicUsize>::default(), exchanges.len() as u32);
+        let senders = Arc::<Mutex<_>>::default();
+        let workers = (0..).zip(exchanges).map(|(me, inner)| {
+            let (finishes, senders) = (finishes.clone(), senders.clone());
             let (mut worker, exchange) =
-                (Worker::new(tuning), Watched { inner, finishes: finishes.clone(), spoils_frames });
+                (Worker::new(tuning), Watched { inner, me: WorkerId(me), senders, finishes, spoils_frames });
             worker.enter(Routes::even(count), WorkerId(me), Box::new(exchange), Time::MIN, plan.clone());
             worker.rebuild(Time::MIN);
             worker
         });
-        let mut bench = Bench { workers: workers.collect(), events: Vec::new(), finishes };
+        let mut bench = Bench { workers: workers.collect(), events: Vec::new(), finishes, senders };
         while bench.step() {}
         bench
     }
@@ -773,6 +784,31 @@ fn an_index_a_join_that_keeps_its_key_and_sums_that_fit_take_one_exchange_betwee
     bench.tick(2, vec![rows(LEFT, integers(100..200), integers(0..100), 1)], &[]);
     assert_eq!(bench.weigh(sums, 2, 2).1, (0..100).sum::<i64>());
     assert_eq!(bench.finishes.load(Ordering::Relaxed), bench.workers.len());
+}
+
+#[test]
+fn small_input_is_one_frame_for_each_peer_and_hop_and_all_workers_pass_large_input_on() {
+    let exchanges = LocalExchange::connect_nodes(&[2, 3], &[4; 6], 1 << 16, 100);
+    let mut bench = Bench::on(exchanges, tables(DataType::Int64), Tuning::default(), false);
+    let mut all = 0;
+    let mut senders = |time, each: i64| {
+        for worker in &mut bench.workers {
+            let numbers = integers(all..all + each);
+            worker.open(Time(time), vec![rows(LEFT, numbers.clone(), numbers, 1)]);
+            all += each;
+        }
+        while bench.step() {}
+        bench.workers.iter_mut().for_each(|worker| worker.commit(Time(time), Time(time), &BTreeMap::new()));
+        assert_eq!(bench.weigh(LEFT, time, 1).1, (0..all).sum::<i64>());
+        let mut senders = std::mem::take(&mut *bench.senders.lock().unwrap());
+        let frames = senders.len();
+        senders.sort();
+        senders.dedup();
+        (senders.len(), frames)
+    };
+    // Each of the six nodes has one peer in the first hop, and two in the second.
+    assert_eq!(senders(1, 20), (6, 6 * 3));
+    assert_eq!(senders(2, 2_000).0, 24);
 }
 
 #[test]
