@@ -25,7 +25,9 @@ pub(super) const PERIOD: Duration = Duration::from_millis(500);
 /// A replica that gave up at once on an owner which has just died could get a checkpoint saved without that owner's shards.
 const COPY_ATTEMPTS: usize = 3;
 const COPY_RETRY: Duration = Duration::from_millis(250);
-const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
+const SCRUB_STEP_BYTES: u64 = 2 << 20;
+/// With the period this makes half a megabyte a second, or 45 GB a day.
+const SCRUB_PAUSE: Duration = Duration::from_millis(3500);
 /// The least time from the start of one pass of the scrub to the start of the next.
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
 /// A disk that had no room for views is spared them for this long. Each new try may cost a checkpoint's writing.
@@ -310,8 +312,11 @@ async fn scrub(core: &Arc<Replication>) {
     loop {
         host::next_beat(PERIOD).await;
         let store = core.store.clone();
-        match blocking(move || store.scrub(SCRUB_BYTES_A_PERIOD)).await {
-            Ok(false) => continue,
+        match blocking(move || store.scrub(SCRUB_STEP_BYTES)).await {
+            Ok(false) => {
+                tokio::time::sleep(SCRUB_PAUSE).await;
+                continue;
+            }
             Ok(true) => {}
             Err(error) => tracing::warn!(%error, "the scrub can't go on, and will try again"),
         }
