@@ -20,6 +20,7 @@ class History(World):
         relations = [self.table] * 3 + [self.view] * 5 + [self.insert] * 2 + [self.index, self.grant]
         changes = [self.rename, self.move, self.rename_column, self.add_column, self.alter_table] * 2
         changes += [self.swap, self.drop, self.drop_column, self.alter_sequence, self.replace_view, self.table_as]
+        changes += [self.pace_view]
         phases = [settings + objects, settings + relations] + [settings + objects + relations + changes * 2] * 2
         for step in range(self.steps):
             self.pick(*phases[step * len(phases) // self.steps])
@@ -130,6 +131,10 @@ class History(World):
             view.columns[0].name = self.free_name(view.columns)
             renamed = f"({self.word(view.columns[0].name)})"
         self.create(view, f"{renamed} AS {sql}")
+
+    def pace_view(self):
+        changes = ["PAUSE", "PAUSE", "RESUME", "SET (backpressure = true)", "RESET (backpressure)"]
+        self.alter(self.any("materialized view"), self.pick(*changes))
 
     def replace_view(self):
         view, table = self.any("view", "materialized view"), self.any("table")

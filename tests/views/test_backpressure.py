@@ -1,6 +1,8 @@
-"""A view that can't keep up slows the producers of its tables and nobody else, and monitoring shows it."""
+"""A view that can't keep up falls behind alone, or on request slows its tables' producers, and monitoring shows it."""
 
 import contextlib
+import itertools
+import os
 import re
 import threading
 import time
@@ -33,7 +35,7 @@ def frontier(node):
 
 def test_producers_at_full_speed_get_no_further_than_a_slow_view_and_others_go_on(start_cluster):
     cluster = start_cluster(nodes=2, workers=1)
-    cluster[0].sql(f"{TABLES}; CREATE MATERIALIZED VIEW slow AS SELECT id, {SLOW} FROM t")
+    cluster[0].sql(f"{TABLES}; CREATE MATERIALIZED VIEW slow WITH (backpressure = true) AS SELECT id, {SLOW} FROM t")
     done = threading.Event()
 
     def produce(node, table):
@@ -72,7 +74,7 @@ def test_no_write_waits_for_a_view_that_is_being_built(start_cluster):
 
     def create():
         with contextlib.suppress(psycopg.Error):
-            node.sql(f"CREATE MATERIALIZED VIEW slow AS SELECT id, {SLOW} FROM t")
+            node.sql(f"CREATE MATERIALIZED VIEW slow WITH (backpressure = true) AS SELECT id, {SLOW} FROM t")
 
     threading.Thread(target=create, daemon=True).start()
     eventually(lambda: view_row(node, "state, cpu_seconds > 3") == ("building", True))
@@ -116,3 +118,29 @@ def test_a_quick_view_is_read_while_another_of_the_same_table_lags(start_cluster
         eventually(lambda node=node: view_row(node, "state, lag_ms > 5000") == ("lagging", True))
         eventually(lambda node=node: view_row(node, "state, lag_ms", "quick") == ("current", 0))
     assert frontier(cluster[0]) < written
+
+
+def test_a_view_that_pins_too_much_history_is_emptied_alone_and_returns_once_it_can(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql(f"""CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT);
+        CREATE MATERIALIZED VIEW slow AS SELECT note, {SLOW} FROM t;
+        CREATE MATERIALIZED VIEW quick AS SELECT max(left(note, 6)) FROM t""")
+    rows, seqs = 20_000, itertools.count(1)
+
+    def rewrite():
+        seq = next(seqs)
+        producer.write(seq, {"id": range(rows), "note": [f"{seq:06}{os.urandom(20).hex()}" for _ in range(rows)]})
+        assert node.sql("TABLE quick") == [(f"{seq:06}",)]
+        return view_row(node, "state") == ("failed",)
+
+    with Producer(node, "t") as producer:
+        eventually(rewrite, 120)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="can't keep up"):
+        node.sql("SELECT count(*) FROM slow")
+    node.sql("DELETE FROM t WHERE id >= 10")
+
+    def has_returned():
+        with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            return sorted(node.sql("SELECT note FROM slow")) == sorted(node.sql("SELECT note FROM t"))
+
+    eventually(has_returned, 120)

@@ -240,6 +240,21 @@ impl Flow {
         BTreeSet::from_iter(inputs).into_iter().collect()
     }
 
+    /// Adds the kinds of work that it does to `operations`, each once, from its leaves up.
+    pub(crate) fn list_operations(&self, operations: &mut Vec<&'static str>) {
+        self.operator().inputs().iter().for_each(|input| input.list_operations(operations));
+        let own = match self.operator() {
+            Operator::Join(..) => "join",
+            Operator::Due(_) => "follow the clock",
+            Operator::Top(..) => "first rows",
+            Operator::Filter(..) => "filter",
+            Operator::Map(_, all) if all.iter().any(|it| it.downcast_ref::<Column>().is_none()) => "expressions",
+            Operator::Unnest(..) => "unnest",
+            _ => return,
+        };
+        operations.extend((!operations.contains(&own)).then_some(own));
+    }
+
     pub(crate) fn subtracts(&self) -> bool {
         matches!(self.operator(), Operator::Negate(_) | Operator::Due(_))
             || self.operator().inputs().iter().any(Flow::subtracts)

@@ -64,7 +64,7 @@ pub use saved::SpineId;
 pub use trace::Ranking;
 pub use tuning::Tuning;
 pub use worker::{
-    Advanced, ArrangementStats, Event, Image, MoveLimits, Overflow, Recomputation, Residence, SavedViews, ShardSize,
-    Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, UpsertTable,
-    Worker,
+    Advanced, ArrangementStats, Event, Image, Lag, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
+    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension,
+    UpsertTable, Worker,
 };

@@ -161,6 +161,8 @@ pub struct Plan {
     staged: BTreeMap<ArrangementId, (StagedSpans, Time)>,
     /// The weight that may still be derived, if that is limited.
     weight_left: Option<usize>,
+    paused: BTreeSet<ArrangementId>,
+    slowing: BTreeSet<ArrangementId>,
 }
 
 impl Plan {
@@ -301,6 +303,20 @@ impl Plan {
         Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, ..Plan::default() }
     }
 
+    /// Says which views are `paused`, so that workers keep nothing of them, and for which ones writes may be slowed. Whatever
+    /// reads a paused view must be among them.
+    pub fn set_pace(&mut self, paused: BTreeSet<ArrangementId>, slowing: BTreeSet<ArrangementId>) {
+        (self.paused, self.slowing) = (paused, slowing);
+    }
+
+    pub fn is_paused(&self, id: ArrangementId) -> bool {
+        self.paused.contains(&id) && self.arrangement(id).is_some_and(|it| it.stage > 0)
+    }
+
+    pub fn may_slow_writes(&self, id: ArrangementId) -> bool {
+        self.slowing.contains(&id)
+    }
+
     /// Says when `table` has taken staged writes. Spans that ended by `forgotten_through` may be left out.
     pub fn set_staged_spans(&mut self, table: ArrangementId, spans: StagedSpans, forgotten_through: Time) {
         self.staged.insert(table, (spans, forgotten_through));
@@ -413,6 +429,15 @@ impl Arrangement {
             Origin::Derived { reducer: Some(Reducer::Pick(..)), .. } => "percentiles and modes",
             Origin::Derived { reducer: Some(Reducer::Window(_)), .. } => "window functions",
         }
+    }
+
+    /// What is done to compute it, in words for a person, unless it is a table.
+    pub fn operations(&self) -> Option<Vec<&'static str>> {
+        let Origin::Derived { flow, .. } = &self.origin else { return None };
+        let mut operations = Vec::new();
+        flow.list_operations(&mut operations);
+        operations.push(if self.noun() == "rows" { "arrange" } else { self.noun() });
+        Some(operations)
     }
 
     /// The arrangements that this one reads directly.

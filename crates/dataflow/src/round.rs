@@ -215,7 +215,7 @@ impl Round {
         arrangements.active().all(|(id, shards)| match shards.view_state {
             ViewState::Live => !self.members.left.contains(&id),
             ViewState::Trying | ViewState::Waiting => false,
-            ViewState::Background { .. } | ViewState::Failed { .. } => true,
+            ViewState::Background { .. } | ViewState::Failed { .. } | ViewState::Paused => true,
         })
     }
 

@@ -15,7 +15,7 @@ mod staged;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use repr::{ArrangementId, HashRanges, Time};
+use repr::{ArrangementId, HashRanges, PAUSED_MARK, Time};
 use trace::{Batch, CompactionMode, Fuel, Schema, Snapshot, Spine, SpineStats};
 
 use crate::backfills::Backfills;
@@ -62,6 +62,8 @@ pub(crate) enum ViewState {
     Background { since: Time },
     /// Emptied by a fault, and to be built again at `retry`.
     Failed { retry: Time },
+    /// Emptied, for as long as the plan says so.
+    Paused,
 }
 
 /// Tells a round's arrangement from one that was emptied, or dropped and created again, meanwhile.
@@ -180,6 +182,9 @@ impl Shards {
 
     /// Why it has failed, unless only something that it reads has, or it has been built again.
     pub fn own_failure(&self) -> Option<&str> {
+        if self.view_state == ViewState::Paused {
+            return Some(PAUSED_MARK);
+        }
         let emptied = self.failure.as_ref().filter(|_| self.complete_through().is_none());
         self.fault.as_ref().map(|fault| &fault.0).or(emptied.map(|(why, _)| why)).map(String::as_str)
     }
@@ -187,6 +192,10 @@ impl Shards {
     /// Whether it is out of the tick only because shards have changed owners.
     pub fn is_recovering(&self) -> bool {
         self.keeps_pace && self.view_state != ViewState::Live
+    }
+
+    pub fn is_outside_the_tick(&self) -> bool {
+        !matches!(self.view_state, ViewState::Live | ViewState::Paused)
     }
 
     /// The latest time at which it has all its key hashes.
@@ -290,6 +299,9 @@ impl Shards {
 
     /// Whether a tick that changes none of its inputs has nothing to do for it, and nothing to say about it.
     fn is_at_rest(&self) -> bool {
+        if self.view_state == ViewState::Paused {
+            return self.fault.is_none();
+        }
         self.view_state == ViewState::Live
             && (self.program.is_table() || matches!(self.frontier, Frontier::Shared(_)))
             && self.fault.is_none()
@@ -377,6 +389,11 @@ impl Arrangements {
                 self.order.push(id);
                 self.active.insert(id);
             }
+            if plan.is_paused(id) != (self[id].view_state == ViewState::Paused) {
+                self[id].view_state = if plan.is_paused(id) { ViewState::Paused } else { ViewState::Trying };
+                self[id].failure = None;
+                self.reset(id);
+            }
             let shards = self.shards.get_mut(&id).expect("it has been added");
             shards.retain_ms = arrangement.retain_ms;
             shards.retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
@@ -447,10 +464,13 @@ impl Arrangements {
         }
     }
 
-    /// Empties an arrangement, which then tries to be built.
+    /// Empties an arrangement, which then tries to be built unless it is paused.
     pub fn reset(&mut self, id: ArrangementId) {
-        let empty = self.empty(self[id].program.clone());
+        let mut empty = self.empty(self[id].program.clone());
         let old = &mut self[id];
+        if old.view_state == ViewState::Paused {
+            empty.view_state = ViewState::Paused;
+        }
         let since = old.since();
         *old =
             Shards { retain_ms: old.retain_ms, retains_ticks: old.retains_ticks, failure: old.failure.take(), ..empty };
@@ -481,9 +501,9 @@ impl Arrangements {
         self.active.iter().map(|id| (*id, &self.shards[id]))
     }
 
-    /// The views that are not in the tick.
+    /// The views that are neither in the tick nor paused.
     pub fn outside_the_tick(&self) -> impl Iterator<Item = (ArrangementId, &Shards)> {
-        self.active().filter(|(_, shards)| shards.view_state != ViewState::Live)
+        self.active().filter(|(_, shards)| shards.is_outside_the_tick())
     }
 
     /// `ids`, each after those that it reads.
@@ -504,10 +524,12 @@ impl Arrangements {
     /// Why each arrangement that has failed, or that is made from one that has, can't be read.
     pub fn failures(&self) -> BTreeMap<ArrangementId, &str> {
         let mut failures = BTreeMap::new();
-        let failed = self.active().filter(|(_, shards)| shards.own_failure().is_some());
+        let is_paused = |id: &ArrangementId| self[*id].view_state == ViewState::Paused;
+        let failed = self.active().filter(|(id, shards)| shards.own_failure().is_some() && !is_paused(id));
         let mut due = BTreeSet::from_iter(failed.map(|(id, _)| self.graph.rank(id)));
         while let Some((_, id)) = due.pop_first() {
-            due.extend(self.graph.readers(id).all.iter().map(|reader| self.graph.rank(*reader)));
+            let readers = self.graph.readers(id).all.iter().filter(|reader| !is_paused(reader));
+            due.extend(readers.map(|reader| self.graph.rank(*reader)));
             let inherited = || self[id].program.inputs.iter().find_map(|input| failures.get(input).copied());
             if let Some(why) = self[id].own_failure().or_else(inherited) {
                 failures.insert(id, why);
@@ -570,6 +592,7 @@ impl Arrangements {
                 shards.commit(time.min(frontier), held_longer.get(&id).map_or(held, |&own| own.min(held)));
             }
             self.unmerged.extend((!shards.is_merged).then_some(id));
+            assert!(shards.is_at_rest() || self.active.contains(&id), "ticks would overlook {id}");
         }
         self.let_rest();
     }
@@ -592,7 +615,6 @@ impl Arrangements {
             shards.is_listed &= !shards.is_at_rest();
             !shards.is_at_rest()
         });
-        debug_assert!(self.iter().all(|(id, shards)| shards.is_at_rest() || self.active.contains(&id)));
     }
 
     /// Does one step of the merging that must come before anything reads what was taken over, unless there is none.

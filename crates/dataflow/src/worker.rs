@@ -6,6 +6,7 @@
 
 mod background;
 mod evenness;
+mod falling_behind;
 mod image;
 mod lagging;
 mod reading;
@@ -40,6 +41,8 @@ use crate::shards::{Arrangements, MergeStep};
 use crate::tuning::Tuning;
 use background::Background;
 use evenness::Evenness;
+use falling_behind::Backlogs;
+pub use falling_behind::Lag;
 use image::CheckpointHold;
 pub use image::{Image, SavedViews, ShardSize, SnapshotPlan};
 use lagging::LaggingHolds;
@@ -69,7 +72,8 @@ pub enum Event {
     /// a spine and none empty. Comes once a tick, before the views are computed.
     Tables { time: Time, batches: Vec<(SpineId, Batch)> },
     /// Every view that does not lag is up to date through `time`. That took `cpu` by the worker's clock, without
-    /// its waits for other workers or the work with which it filled them. If any worker says that it
+    /// its waits for other workers or the work with which it filled them. Ticks are sized by that, so it also leaves out what a view
+    /// took beyond its share for the input, unless that view may slow writes. If any worker says that it
     /// `was_reopened`, what the views showed of `time` before that may have been wrong.
     Done { time: Time, cpu: Duration, was_reopened: bool },
     /// These are in this worker's plan, but not in that of another that runs the same program. [`Event::Failed`] follows.
@@ -106,6 +110,7 @@ pub struct Worker {
     restored: HashRanges,
     hold: CheckpointHold,
     lagging: LaggingHolds,
+    backlogs: Backlogs,
     /// What the generation began by computing from the tables.
     recomputations: Vec<Recomputation>,
     /// The last tick that it finished, or else the generation's start.
@@ -281,6 +286,7 @@ impl Worker {
             return self.arrangements.commit_changed(time);
         }
         self.tidied = time;
+        self.bound_backlogs(time);
         let held = self.hold.time(&self.arrangements, self.compaction_mode, self.tuning);
         self.lagging.forget(held);
         self.arrangements.commit(time, since, holds, held, &self.lagging.times(Time::MIN));
@@ -449,9 +455,11 @@ impl Worker {
                 rounds.background.schedule(time, &rounds.in_background, self.tuning, arrangements);
                 rounds.background.end_tick(time, round.allowance.longest_step);
                 let previous = std::mem::replace(&mut self.time, time);
+                let excess = round.allowance.excess().filter(|(id, _)| !self.plan.may_slow_writes(*id));
+                let cpu = std::mem::take(&mut rounds.tick_cpu).saturating_sub(excess.map(|(_, cpu)| cpu).sum());
                 let ended = rounds.foreground.take().filter(Round::may_be_reopened);
                 let was_reopened = ended.as_ref().is_some_and(Round::has_unsent);
-                let mut done = Some(Event::Done { time, cpu: std::mem::take(&mut rounds.tick_cpu), was_reopened });
+                let mut done = Some(Event::Done { time, cpu, was_reopened });
                 let withheld = done.take_if(|_| was_reopened);
                 rounds.reopening = ended.map(|round| Reopening::new(round, previous, withheld, &mut rounds.links));
                 self.events.extend(done);

@@ -3,7 +3,7 @@
 //! Time is told by a clock that only the tests' own slow function moves, so nothing here depends on the machine.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -634,4 +634,37 @@ fn a_tick_does_nothing_for_the_views_that_want_none_of_its_rows_and_they_are_cur
         steps
     });
     assert_eq!(steps[0], steps[1]);
+}
+
+/// Runs 10 s of ticks under a view that takes minutes for each, and says what then becomes of a read. Each tick adds 200 kB,
+/// and takes those of the last one away if it `churns`.
+fn fate_of_a_view_that_cannot_keep_up(churns: bool, may_slow_writes: bool) -> Option<String> {
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let left = plan.get(LEFT).unwrap();
+    let slow = plan
+        .derive(left.clone().map(vec![call(dawdle(), vec![left.column(1).unwrap()], &left)]).unwrap(), 1, None)
+        .unwrap();
+    plan.set_pace([].into(), BTreeSet::from_iter(may_slow_writes.then_some(slow)));
+    let mut cluster = Cluster::new(1, plan, 500_000);
+    cluster.catch_up();
+    let values = |tick: i64| {
+        integers((0..25_000).map(|n: i64| i64::MIN | (tick * 25_000 + n).wrapping_mul(0x1e37_79b9_7f4a_7c15)))
+    };
+    for tick in 0..100 {
+        let mut inputs = rows(LEFT, values(tick), 1);
+        inputs.extend(rows(LEFT, values(tick - 1), -1).into_iter().filter(|_| churns && tick > 0));
+        cluster.tick(inputs);
+        if let Some(why) = cluster.workers[0].reader(slow).unwrap().failure() {
+            return Some(why.to_owned());
+        }
+    }
+    assert_eq!(cluster.workers[0].lagging_views()[&slow].may_slow_writes, may_slow_writes);
+    None
+}
+
+#[test]
+fn a_view_that_cannot_keep_up_is_emptied_only_if_it_pins_retractions_and_may_not_slow_the_writes() {
+    assert!(fate_of_a_view_that_cannot_keep_up(true, false).is_some_and(|why| why.starts_with(repr::FELL_BEHIND_MARK)));
+    assert_eq!(fate_of_a_view_that_cannot_keep_up(false, false), None);
+    assert_eq!(fate_of_a_view_that_cannot_keep_up(true, true), None);
 }

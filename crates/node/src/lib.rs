@@ -23,6 +23,7 @@ mod system;
 mod tasks;
 mod tick;
 mod tracer;
+mod view_costs;
 mod workers;
 mod write;
 
@@ -263,7 +264,9 @@ impl Node {
 
     /// Waits until a new view or index can be read. Dropping the future only stops the waiting.
     pub async fn built(&self, relation: &Relation) -> Result<()> {
-        self.0.serving.built(relation).await
+        // It may have been paused meanwhile.
+        let built = self.0.serving.built(relation).await;
+        if self.known_catalog().is_paused(relation.id) { Ok(()) } else { built }
     }
 
     /// About how much of a new view or index has been built, from zero to one. It asks every node.
@@ -276,6 +279,15 @@ impl Node {
         let catalog = self.catalog().await?;
         let hot = self.0.hot_keys().await.into_iter().map(|(id, keys)| (id, keys.to_string()));
         catalog.explain(subject, session, &hot.collect())
+    }
+
+    /// The same for a subscription to a view, with what each arrangement has cost. It asks every node.
+    pub async fn explain_costs(&self, subject: &sql::Statement, session: &sql::Session) -> Result<Vec<String>> {
+        let sql::Statement::Subscribe(view) = subject else { return self.explain(subject, session).await };
+        let catalog = self.catalog().await?;
+        let arrangements = catalog.arrangements_of(view, session)?;
+        let (remarks, summary) = view_costs::remarks(&self.0.status().await, &catalog.plan(), &arrangements);
+        Ok([catalog.explain(subject, session, &remarks)?, summary].concat())
     }
 
     /// Holds the latest complete time, or `as_of`, for reading.

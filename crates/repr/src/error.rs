@@ -85,6 +85,10 @@ pub struct Error {
 
 /// How the failure of a view that has outgrown its node begins.
 pub const OUT_OF_MEMORY_MARK: &str = "out of memory: ";
+/// The same for one that has pinned too much history.
+pub const FELL_BEHIND_MARK: &str = "fell behind: ";
+/// All that is said of one that is paused.
+pub const PAUSED_MARK: &str = "paused: nothing that is running needs it";
 /// The detail of a view's error, on each side of the view's name.
 const FAILED_VIEW: [&str; 2] = ["A row makes an expression of view \"", "\" fail."];
 const CODE_MARK: &str = "SQLSTATE ";
@@ -138,9 +142,24 @@ impl Error {
                 .with_detail(format!("Arrangement {taken}, and was emptied. Tables and other views are unharmed."))
                 .with_hint("It is built again once its tables shrink. Or drop it, or give the nodes more --memory.");
         }
+        if let Some(why) = text.strip_prefix(FELL_BEHIND_MARK) {
+            return Self::new(
+                SqlState::new(b"55000"),
+                format!("\"{view}\" can't keep up with the writes to its tables"),
+            )
+            .with_detail(format!("Arrangement {why}, so it was emptied. Tables and other views are unharmed."))
+            .with_hint("It is being built again. Make it cheaper, add nodes, or SET (backpressure = true) on it.");
+        }
+        if text == PAUSED_MARK {
+            return Self::paused(view).with_hint("ALTER MATERIALIZED VIEW ... RESUME computes it again.");
+        }
         Self::from_text(text)
             .with_detail(FAILED_VIEW.join(view))
             .with_hint("Retract or correct that row, and the view can be read again.")
+    }
+
+    pub fn paused(view: &str) -> Self {
+        Self::new(SqlState::new(b"55000"), format!("\"{view}\" is paused"))
     }
 
     /// The view whose error row this was made from, if it was.

@@ -17,7 +17,7 @@ mod version;
 
 #[cfg(feature = "datafusion")]
 pub use enum_type::EnumType;
-pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
+pub use error::{Error, FELL_BEHIND_MARK, OUT_OF_MEMORY_MARK, PAUSED_MARK, Result, SqlState};
 pub use exchange::{Endings, Exchange, Frame, Listener, Received, RoundId, Stream};
 pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};

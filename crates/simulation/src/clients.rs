@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use self::subscribers::{SUBSCRIBERS, Subscriber};
 use crate::context::{self, NodeId, chance, count, draw, ms, pick, up_to};
-use crate::history::{self, History, Insert, PASSING_VIEW, PRODUCERS, RELATIONS, Rows, TABLES, VIEWS};
+use crate::history::{self, History, Insert, PASSING_VIEW, PRODUCERS, RELATIONS, Rows, SLICED, TABLES, VIEWS};
 use crate::world::World;
 
 /// How long a client takes, at most, to see that its session is over.
@@ -45,6 +45,8 @@ pub struct State {
     pub max_pause: Option<Duration>,
     subscribers: Vec<Subscriber>,
     pub has_schema: bool,
+    /// Those of [`SLICED`] that this seed has.
+    sliced: &'static [&'static str],
     told: keys::Told,
     staged: staged::Told,
     /// Why the node that was to read everything said that it was unavailable.
@@ -74,6 +76,10 @@ fn altered(catalog: &Catalog, text: &str) -> Result<sql::Altered> {
     catalog.alter(&statement(text)?)
 }
 
+fn is_paused(relation: &str, error: &sql::Error) -> bool {
+    SLICED[..2].contains(&relation) && error.message == sql::Error::paused(relation).message
+}
+
 fn statement(text: &str) -> Result<sql::Alter> {
     let Some(Statement::Alter(statement)) = sql::parse(text)?.pop() else { unreachable!("{text} defines something") };
     Ok(statement)
@@ -86,6 +92,7 @@ impl Clients {
             max_pause: Some(max_pause),
             subscribers: Subscriber::draw_all(),
             has_schema: false,
+            sliced: if chance(0.25) { &SLICED } else { &[] },
             told: keys::Told::default(),
             staged: staged::Told::default(),
             last_read_refusal: None,
@@ -146,12 +153,26 @@ impl Clients {
 
     /// Creates what is missing, and then now and again creates or drops the passing view.
     async fn administer(&self, node: &Node) -> Result<()> {
+        let sliced = self.state().sliced;
         if !self.state().has_schema {
-            for (name, text) in RELATIONS.into_iter().zip(TABLES.into_iter().chain(VIEWS)) {
+            let view = |(customer, name)| {
+                format!("CREATE MATERIALIZED VIEW {name} AS SELECT amount FROM orders WHERE customer = {customer}")
+            };
+            let views = Vec::from_iter(sliced.iter().enumerate().map(view));
+            let lasting = RELATIONS.into_iter().zip(TABLES.into_iter().chain(VIEWS));
+            for (name, text) in lasting.chain(sliced.iter().copied().zip(views.iter().map(String::as_str))) {
                 let nothing = || sql::Altered { catalog: None, created: None, notices: Vec::new() };
                 node.alter(|it| if it.relation(name).is_ok() { Ok(nothing()) } else { altered(it, text) }).await?;
             }
             self.record(|state| state.has_schema = true);
+        }
+        for _ in 0..sliced.len().min(4) {
+            sleep(up_to(ms(2_000))).await;
+            if self.state().max_pause.is_some() {
+                let text = format!("ALTER MATERIALIZED VIEW {} {}", pick(&SLICED[..2]), pick(&["PAUSE", "RESUME"]));
+                node.alter(|it| altered(it, &text)).await?;
+                count("views paused or resumed", 1);
+            }
         }
         sleep(up_to(ms(20_000))).await;
         if self.state().max_pause.is_some() {
@@ -220,10 +241,12 @@ impl Clients {
         sleep(up_to(ms(1000))).await;
         let latest = self.state().history.latest;
         let past = Time(latest.0.saturating_sub(draw(0..4000)));
-        let relation = pick(&RELATIONS);
+        let sliced = self.state().sliced;
+        let relation = if !sliced.is_empty() && chance(0.5) { pick(sliced) } else { pick(&RELATIONS) };
         let as_of = chance(0.2).then_some(past);
         match self.read(node, relation, as_of).await {
             Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && relation == "placed" => Ok(()),
+            Err(error) if is_paused(relation, &error) => Ok(()),
             outcome => outcome,
         }
     }
@@ -246,9 +269,12 @@ impl Clients {
     pub fn read_everything(&self, world: &mut World, node: NodeId) -> JoinHandle<()> {
         let clients = self.clone();
         world.spawn(node, async move |node| {
-            for relation in RELATIONS.into_iter().filter(|name| node.known_catalog().relation(name).is_ok()) {
+            for relation in
+                RELATIONS.into_iter().chain(SLICED).filter(|name| node.known_catalog().relation(name).is_ok())
+            {
                 match clients.read(&node, relation, None).await {
                     Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE && relation == "placed" => {}
+                    Err(error) if is_paused(relation, &error) => {}
                     Err(error) if error.sqlstate == node::UNAVAILABLE => {
                         return clients.state().last_read_refusal =
                             Some(format!("{relation} can't be read at the end: {error}"));

@@ -32,6 +32,8 @@ pub const VIEWS: [&str; 2] = [
 /// A view that is created and dropped again and again.
 pub const PASSING_VIEW: &str = "CREATE MATERIALIZED VIEW placed AS
     SELECT amount, region FROM orders JOIN customers ON customer = customers.id";
+/// Some seeds also have a view of each of the first customers, which is enough for ticks to slice the changes. Each may be paused.
+pub const SLICED: [&str; 9] = ["of_0", "of_1", "of_2", "of_3", "of_4", "of_5", "of_6", "of_7", "of_8"];
 /// In the order of their definitions above.
 pub const RELATIONS: [&str; 6] = ["notes", "customers", "orders", "totals", "largest", "placed"];
 
@@ -229,6 +231,9 @@ impl Tables {
             "placed" => placed.map(|(region, amount)| vec![amount, region]).collect(),
             "totals" => groups(placed).map(|(region, all)| vec![region, all.len() as i64, all.iter().sum()]).collect(),
             "largest" => groups(orders).map(|(id, all)| vec![id, all.into_iter().fold(i64::MIN, i64::max)]).collect(),
+            _ if let Some(wanted) = SLICED.iter().position(|name| *name == relation) => {
+                orders.filter(|(customer, _)| *customer == wanted as i64).map(|(_, amount)| vec![amount]).collect()
+            }
             other => unreachable!("there is no relation {other}"),
         };
         let mut counted = Rows::new();

@@ -25,6 +25,7 @@ mod needs;
 mod object;
 mod options;
 mod ownership;
+mod pace;
 mod print;
 mod proof;
 mod relation;
@@ -62,6 +63,7 @@ pub use needs::Need;
 pub(crate) use needs::to_insert;
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
+pub(crate) use pace::PAUSED;
 pub use print::{Listed, Spelling};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
@@ -120,6 +122,7 @@ pub struct Catalog {
     named_at: Option<repr::Time>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
+    pauses: Arc<pace::Pauses>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
     outdated: BTreeSet<RelationId>,
     edition: Edition,
@@ -159,6 +162,7 @@ impl Catalog {
             former_columns: BTreeMap::new(),
             named_at: None,
             plan: Arc::default(),
+            pauses: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
             versions: upgrade::VersionHistory::starting_at(version),
@@ -326,6 +330,7 @@ impl Catalog {
             .iter()
             .filter(|_| !statement.is_restored)
             .try_for_each(|after| after.check_room_for_labels(self))?;
+        altered.catalog.iter().try_for_each(Self::check_no_sink_is_starved)?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
         let created = altered.catalog.as_ref().zip(altered.created).and_then(|(after, id)| after.by_id(id));
         created.iter().try_for_each(|table| self.check_key_is_enforced(statement, table))?;
@@ -449,6 +454,7 @@ impl Catalog {
         let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
         self.plan_staged_spans();
+        self.plan_pace();
     }
 }
 

@@ -26,7 +26,8 @@ pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
 pub(crate) use spelling::{
-    Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_column_replaced, with_option,
+    Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_column_replaced, with_only_options,
+    with_option,
 };
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 use sqlparser::dialect::PostgreSqlDialect;
@@ -393,12 +394,17 @@ fn select_all(text: &str, name: &[TokenWithSpan]) -> Result<Box<ast::Query>> {
 
 /// `EXPLAIN [MATERIALIZED] VIEW v` asks what `EXPLAIN SUBSCRIBE v` does: how `v` is kept up to date.
 fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
+    const NOUN_WORDS: [&str; 3] = ["materialized", "view", "index"];
     let starts_with = |words: &[&str]| tokens.first().is_some_and(|first| words.iter().any(|w| is_word(first, w)));
     if starts_with(&["explain"]) {
         return Err(Error::unsupported("EXPLAIN EXPLAIN"));
     }
     if let Some(rest) = after_analyze(tokens) {
         let rest = &rest[rest.iter().take_while(|token| is_word(token, "verbose")).count()..];
+        let noun_words = rest.iter().take_while(|token| NOUN_WORDS.iter().any(|word| is_word(token, word))).count();
+        if noun_words > 0 {
+            return Ok(Statement::ExplainAnalyze(Box::new(subscribe::parse(text, &rest[noun_words..])?)));
+        }
         return match rest
             .first()
             .filter(|first| !is_word(first, "explain"))
@@ -406,11 +412,11 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             .transpose()?
         {
             Some(query @ Statement::Query(_)) => Ok(Statement::ExplainAnalyze(Box::new(query))),
-            _ => Err(Error::unsupported("EXPLAIN ANALYZE of anything but a query")),
+            _ => Err(Error::unsupported("EXPLAIN ANALYZE of anything but a query or a view")),
         };
     }
-    let noise = ["verbose", "materialized", "view", "index"];
-    let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
+    let is_noise = |token: &&TokenWithSpan| NOUN_WORDS.iter().chain(&["verbose"]).any(|word| is_word(token, word));
+    let tokens = &tokens[tokens.iter().take_while(is_noise).count()..];
     let subject = match tokens {
         [_] => subscribe::parse(text, tokens),
         [first, ..] if is_word(first, "explain") => Err(Error::unsupported("EXPLAIN EXPLAIN")),

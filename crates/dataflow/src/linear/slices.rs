@@ -38,13 +38,16 @@ pub(crate) struct Slicing {
 impl Slicing {
     /// Those that are worth it among the `readers` of one arrangement. One that has several demands goes by the column of which the
     /// readers demand the most values.
-    pub fn all_of<'a>(readers: impl Iterator<Item = (ArrangementId, &'a Branch)> + Clone) -> Vec<Arc<Slicing>> {
+    pub fn all_of(readers: &[(ArrangementId, &Branch)]) -> Vec<Arc<Slicing>> {
+        if readers.len() < MIN_SLICED_VIEWS {
+            return Vec::new();
+        }
         let mut values = BTreeMap::<usize, BTreeSet<u64>>::new();
-        for demand in readers.clone().flat_map(|(_, branch)| branch.demands()) {
+        for demand in readers.iter().flat_map(|(_, branch)| branch.demands()) {
             values.entry(demand.column).or_default().extend(&demand.hashes);
         }
         let mut groups = BTreeMap::<usize, Vec<_>>::new();
-        for (id, branch) in readers {
+        for &(id, branch) in readers {
             if let Some(demand) = branch.demands().max_by_key(|demand| values[&demand.column].len()) {
                 groups.entry(demand.column).or_default().push((id, branch, demand));
             }

@@ -7,7 +7,10 @@
 //! Views that return from a change of owners have an account of their own, which is as long as the tick's. So their work
 //! is seldom thrown away, and it never pushes another view out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use repr::ArrangementId;
 
 /// Slow work counts as one row for each so long. A cheap flow takes a tenth of it, so only slow ones are judged by the
 /// clock. A step is then at most 16 ms and one slice, and a view's base allowance in a tick is a quarter of a second.
@@ -44,6 +47,11 @@ pub(crate) enum Account {
 pub(crate) struct Allowance {
     /// For each job and reducer, at first. `None` where there is no limit, as for tables and in the background.
     updates: Option<usize>,
+    /// The part of that which is for the tick's input.
+    pub earned_updates: usize,
+    spent_by_member: BTreeMap<ArrangementId, Duration>,
+    /// That of the step under way, if it is for one.
+    member: Option<ArrangementId>,
     /// On all but recovering members.
     spent: Duration,
     /// How much of that was for lagging ones.
@@ -59,6 +67,9 @@ pub(crate) struct Allowance {
 impl Allowance {
     pub const UNLIMITED: Allowance = Allowance {
         updates: None,
+        earned_updates: 0,
+        spent_by_member: BTreeMap::new(),
+        member: None,
         spent: Duration::ZERO,
         spent_lagging: Duration::ZERO,
         spent_recovering: Duration::ZERO,
@@ -96,7 +107,22 @@ impl Allowance {
         self.account = account;
     }
 
+    /// The same, for a step of the member `id` alone.
+    pub(super) fn turn_to_member(&mut self, id: ArrangementId, account: Account) {
+        self.member = Some(id).filter(|_| self.is_limited() && account != Account::Recovering);
+        self.turn_to(account);
+    }
+
+    /// What each member has taken beyond the time that the tick's input has earned it.
+    pub fn excess(&self) -> impl Iterator<Item = (ArrangementId, Duration)> {
+        let earned = TIME_PER_UPDATE.saturating_mul(self.earned_updates.try_into().unwrap_or(u32::MAX));
+        self.spent_by_member.iter().filter_map(move |(id, spent)| Some((*id, spent.checked_sub(earned)?)))
+    }
+
     pub(super) fn charge_step(&mut self, time: Duration) {
+        if let Some(id) = self.member.take() {
+            *self.spent_by_member.entry(id).or_default() += time;
+        }
         self.longest_step = self.longest_step.max(time);
         match std::mem::take(&mut self.account) {
             Account::Live => self.spent += time,

@@ -41,7 +41,7 @@ impl Round {
                 views.insert(id);
             }
         }
-        for id in views {
+        for id in views.into_iter().filter(|id| arrangements[*id].view_state != ViewState::Paused) {
             let inputs = arrangements[id].program.inputs.iter();
             let admitted: Option<BTreeMap<_, _>> =
                 inputs.map(|table| Some((*table, sorted.get(table)?.clone()))).collect();

@@ -45,7 +45,7 @@ impl Graph {
                 [branch] => Some((*id, &**branch)),
                 _ => None,
             };
-            readers.slicings = Slicing::all_of(readers.all.iter().filter_map(lone_branch));
+            readers.slicings = Slicing::all_of(&Vec::from_iter(readers.all.iter().filter_map(lone_branch)));
             let is_whole = |id: &ArrangementId| !readers.slicings.iter().any(|slicing| slicing.serves(*id));
             readers.whole = readers.all.iter().copied().filter(is_whole).collect();
             readers.early = readers.whole.iter().copied().filter(|id| programs[id].follows_input).collect();

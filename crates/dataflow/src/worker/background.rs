@@ -71,6 +71,11 @@ impl Background {
         self.tasks.iter().map(|task| task.view).collect()
     }
 
+    /// Each round's view, the tick after which it began, and the time to which it goes.
+    pub fn spans(&self) -> impl Iterator<Item = (ArrangementId, Time, Time)> {
+        self.tasks.iter().map(|task| (task.view, task.began, task.round.members.upper))
+    }
+
     /// When each round began that is part of the way through its passes, and whether it is a build.
     pub fn unfinished(&self, arrangements: &Arrangements) -> impl Iterator<Item = (Time, bool)> {
         let backfills = |task: &Task| {

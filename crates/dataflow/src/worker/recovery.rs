@@ -72,6 +72,9 @@ impl Recovery {
 
     /// The worker's key hashes that it has not kept of a view.
     pub fn lacking(&self, view: ArrangementId, arrangements: &Arrangements) -> HashRanges {
+        if arrangements[view].view_state == ViewState::Paused {
+            return HashRanges::empty();
+        }
         self.kept
             .get(&view)
             .map_or_else(|| HashRanges::clone(&arrangements.owned), |(_, kept)| arrangements.owned.difference(kept))
@@ -162,6 +165,9 @@ impl Recovery {
             }
             let since = program.inputs.iter().map(|input| readable[input]).fold(latest, Time::max);
             readable.insert(id, since);
+            if arrangements[id].view_state == ViewState::Paused {
+                continue;
+            }
             let holdings = stage_summary.holdings.remove(&id).unwrap_or_default();
             let keeps_pace = holdings.keeps_pace;
             let Assembly { layout, cuts, fallback } = holdings.assemble(&arrangements[id], latest, since, arrangements);

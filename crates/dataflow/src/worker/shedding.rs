@@ -191,7 +191,8 @@ impl Overflow {
             }
         }
         // Gains that have fitted are not to blame for a later shortage.
-        let is_settled = |shards: &Shards| matches!(shards.view_state, ViewState::Live | ViewState::Failed { .. });
+        let is_settled =
+            |shards: &Shards| !shards.is_outside_the_tick() || matches!(shards.view_state, ViewState::Failed { .. });
         if !is_acute && !is_at_work && arrangements.iter().all(|(_, shards)| is_settled(shards)) {
             *self = Overflow::default();
         }

@@ -7,7 +7,6 @@ use trace::SpineStats;
 
 use super::Worker;
 use super::image::freeable_bytes;
-use crate::shards::ViewState;
 
 /// One worker's figures for one arrangement.
 #[derive(Clone, Debug)]
@@ -34,16 +33,6 @@ pub struct ArrangementStats {
 }
 
 impl Worker {
-    /// The arrangements that are outside the tick and have not failed, each with its frontier unless it is being built.
-    pub fn lagging_views(&self) -> BTreeMap<ArrangementId, Option<Time>> {
-        let failures = self.arrangements.failures();
-        self.arrangements
-            .outside_the_tick()
-            .filter(|(id, _)| !failures.contains_key(id))
-            .map(|(id, shards)| (id, shards.complete_through()))
-            .collect()
-    }
-
     /// About what `id` and all that it reads could free if nobody held `after`. Rows that were only added count for
     /// nothing, and neither does history that is retained anyway.
     pub fn history_bytes(&self, id: ArrangementId, after: Time) -> usize {
@@ -57,7 +46,7 @@ impl Worker {
         let stats = self.arrangements.iter().map(|(id, shards)| ArrangementStats {
             id,
             spines: shards.stats(),
-            lagging: shards.view_state != ViewState::Live,
+            lagging: shards.is_outside_the_tick(),
             is_from_snapshots: !shards.backfills.is_empty() && !shards.backfills.is_building(),
             built_at: shards.built_at,
             hot_keys: shards.hot.current().count(),

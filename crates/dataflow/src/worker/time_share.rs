@@ -1,7 +1,7 @@
 //! Divides a worker's time between its ticks and its background rounds.
 //!
 //! Background rounds get all the time in which a tick waits. On a worker that never waits they still get a few steps
-//! for each tick, so that builds end and other views stay fresh. While a view is recovering from a change of owners, its
+//! for each tick, though no more time than the tick has, so that builds end and other views stay fresh. While a view is recovering from a change of owners, its
 //! readers are waiting already, and the rounds get as much time as the ticks.
 
 use std::time::Duration;
@@ -39,7 +39,8 @@ impl TimeShare {
     /// Counts a step, and says whether a background round may have it though the tick could use it.
     pub fn puts_background_first(&mut self) -> bool {
         self.steps += 1;
-        let has_turn = self.turns > 0 && self.steps.is_multiple_of(TURN_SPACING);
+        let has_turn =
+            self.turns > 0 && self.background_cpu <= self.tick_cpu && self.steps.is_multiple_of(TURN_SPACING);
         self.turns -= usize::from(has_turn);
         has_turn || self.is_recovering && self.background_cpu < self.tick_cpu
     }

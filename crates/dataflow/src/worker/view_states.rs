@@ -19,7 +19,8 @@ const MAX_RETRY_DOUBLINGS: u32 = 6;
 
 /// Limits what a tick's views may cost, by the input that it is known to have.
 pub(super) fn allow(tick: &mut Round, input_updates: usize, base_allowance: usize) {
-    tick.allowance.limit(Some(input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance)));
+    tick.allowance.earned_updates = input_updates.saturating_mul(ALLOWANCE_PER_INPUT);
+    tick.allowance.limit(Some(tick.allowance.earned_updates.saturating_add(base_allowance)));
 }
 
 /// Gives a tick its views, once its first stage has brought `stage_summary`.
@@ -47,6 +48,9 @@ pub(super) fn enter_tick(
             due.extend(graph.readers(id).all.iter().map(|reader| graph.rank(*reader)));
         }
         let shards = &mut arrangements[id];
+        if shards.view_state == ViewState::Paused {
+            continue;
+        }
         if let Some(why) = stage_summary.faults.get(&id) {
             let failures = shards.failure.as_ref().map_or(0, |(_, failures)| failures + 1).min(MAX_RETRY_DOUBLINGS);
             shards.failure = Some((why.clone(), failures));
@@ -56,6 +60,7 @@ pub(super) fn enter_tick(
             ViewState::Live | ViewState::Trying => true,
             ViewState::Waiting | ViewState::Background { .. } => !stage_summary.in_background.contains(&id),
             ViewState::Failed { retry } => retry <= time,
+            ViewState::Paused => false,
         };
         if wants_in && shards.view_state != ViewState::Live {
             shards.view_state = ViewState::Trying;

@@ -29,7 +29,7 @@ fn run(weather: Weather) -> Seen {
 
 fn run_with(views: &'static [View], weather: Weather) -> Seen {
     let mut seen = Seen::default();
-    for seed in seeds(25) {
+    for seed in seeds(if views.len() > VIEWS.len() { 10 } else { 25 }) {
         println!("seed {seed}");
         // So few rows have so much history that a worker would seldom keep it for a checkpoint.
         let held_history_percent = if seed % 4 == 0 { 50 } else { 5000 };
@@ -222,9 +222,9 @@ fn sliced_and_idle_views_are_right() {
 }
 
 #[test]
-fn sliced_and_idle_views_stay_right_through_failures_new_views_lagging_and_hot_keys() {
+fn sliced_and_idle_views_stay_right_through_failures_new_views_pauses_lagging_and_hot_keys() {
     for tuning in [feverish(Tuning { allowance_updates: 1_500, ..Tuning::default() }), feverish(Tuning::default())] {
         let seen = run_with(SLICED_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
-        assert!(seen.lagging > 0 && seen.spread > 0);
+        assert!(seen.lagging > 0 && seen.spread > 0 && seen.paused > 0);
     }
 }

@@ -6,7 +6,7 @@ mod shortages;
 mod storms;
 mod tails;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
@@ -81,6 +81,8 @@ pub struct Seen {
     pub reopened: usize,
     /// Reads that found a view emptied.
     pub emptied: usize,
+    /// Those that found one paused.
+    pub paused: usize,
 }
 
 struct Tick {
@@ -107,6 +109,7 @@ pub struct Simulation<'a> {
     plan: Arc<Plan>,
     /// Each view in the plan, with its arrangement and the time from which it must be readable.
     views: BTreeMap<usize, (ArrangementId, Time)>,
+    ever_paused: BTreeSet<ArrangementId>,
     committed: Vec<World>,
     uncommitted: VecDeque<Tick>,
     disks: checkpoints::Disks,
@@ -132,6 +135,7 @@ impl<'a> Simulation<'a> {
             definitions,
             plan: Arc::default(),
             views: BTreeMap::new(),
+            ever_paused: BTreeSet::new(),
             committed: vec![World::default()],
             uncommitted: VecDeque::new(),
             disks: Default::default(),
@@ -268,6 +272,13 @@ impl<'a> Simulation<'a> {
                 self.views.insert(index, ((view.add)(&mut plan).unwrap(), from));
             }
         }
+        let is_paused = |_: &&_| self.weather.new_views && self.random.random_bool(0.1);
+        let (paused, running): (Vec<_>, Vec<_>) = self.views.values().partition(is_paused);
+        let needed =
+            |views: Vec<&(ArrangementId, Time)>| BTreeSet::from_iter(views.iter().flat_map(|it| plan.upstream(it.0)));
+        let paused = &needed(paused) - &needed(running);
+        self.ever_paused.extend(&paused);
+        plan.set_pace(paused, BTreeSet::new());
         self.plan = Arc::new(plan);
     }
 
@@ -374,6 +385,12 @@ impl<'a> Simulation<'a> {
             return false;
         };
         let name = self.definitions[view].name;
+        // A worker may have yet to follow the plan that resumes it.
+        if readers.iter().any(|reader| reader.failure() == Some(repr::PAUSED_MARK)) {
+            assert!(self.ever_paused.contains(&id), "{name} was never paused");
+            self.seen.paused += 1;
+            return self.plan.is_paused(id);
+        }
         let has_history = readers.iter().all(|reader| reader.since <= self.since().max(created));
         assert!(has_history || self.memory.is_some() || self.drops_unheld_history(), "{name} lost history");
         self.seen.lost_histories += usize::from(!has_history);

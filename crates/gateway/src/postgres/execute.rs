@@ -69,7 +69,9 @@ impl Connection {
             Some(Statement::Connector(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
             Some(Statement::ExplainAnalyze(query)) => {
-                parameters = self.types_of(parsed, query).await?.0;
+                if let Statement::Query(_) = **query {
+                    parameters = self.types_of(parsed, query).await?.0;
+                }
                 schema = Some(text_schema([PLAN_COLUMN.to_owned()]));
             }
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
@@ -154,13 +156,16 @@ impl Connection {
             }
             Statement::Explain(subject) | Statement::ExplainAnalyze(subject) => {
                 self.begin_statement(false)?;
+                let is_analyzed = matches!(statement, Statement::ExplainAnalyze(_));
                 let mut lines = if self.transaction.has_deferred() {
                     self.transaction.catalog().await?.explain(subject, &self.session, &Default::default())?
+                } else if is_analyzed {
+                    Box::pin(self.frontend.node.explain_costs(subject, &self.session)).await?
                 } else {
                     self.frontend.node.explain(subject, &self.session).await?
                 };
                 self.require(Rights::Read)?;
-                if let Statement::ExplainAnalyze(_) = statement {
+                if is_analyzed && matches!(**subject, Statement::Query(_)) {
                     lines.extend(Box::pin(self.analyze(parsed, subject, parameters)).await?);
                 }
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)

@@ -308,15 +308,22 @@ struct Saving {
 }
 
 impl Saving {
-    /// Writes the next few megabytes.
+    /// Writes the next few megabytes, or the next hundred small batches.
     fn step(&mut self, core: &Replication) -> Result<()> {
-        let pages = self.pager.step();
-        if let Some(last) = pages.last().filter(|page| !page.chunks.is_empty()) {
+        const STEP_BYTES: u64 = 400 << 10;
+        let mut written_bytes = 0;
+        while written_bytes < STEP_BYTES && !self.pager.is_done() {
+            let pages = self.pager.step();
             let bytes = pages.iter().map(size_bytes).sum();
-            super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
-            self.net_size.add(core, self.is_base, bytes)?;
+            if let Some(last) = pages.last().filter(|page| !page.chunks.is_empty()) {
+                super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
+                self.net_size.add(core, self.is_base, bytes)?;
+            }
+            // Where all has cancelled, much may have been read for nothing.
+            written_bytes += if pages.is_empty() { STEP_BYTES } else { bytes.max(STEP_BYTES / 100) };
+            pages.into_iter().try_for_each(|page| self.write_page(core, page))?;
         }
-        pages.into_iter().try_for_each(|page| self.write_page(core, page))
+        Ok(())
     }
 
     fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {

@@ -1,4 +1,5 @@
 //! Slows the writes to a table while a view of it can't keep up, so that the view's lag, and the history that it pins, are bounded.
+//! That is only for a view that [may](Lag::may_slow_writes). Any other falls behind alone.
 //!
 //! A lagging view catches up in rounds, each over all that was written during the last. Writes to its tables are let in at
 //!
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dataflow::Plan;
+use dataflow::{Lag, Plan};
 use repr::{ArrangementId, Time};
 
 /// A view that misses a tick or two slows nobody.
@@ -47,6 +48,7 @@ struct LaggingView {
     stale_since: Option<Time>,
     /// `None` while it is being built.
     catch_up: Option<CatchUp>,
+    may_slow_writes: bool,
 }
 
 struct CatchUp {
@@ -94,23 +96,25 @@ impl Rates {
 }
 
 impl Backpressure {
-    /// Follows a commit. `lagging` has the arrangements that are outside the tick, with their frontiers if they are built.
-    pub fn observe(&mut self, now: Time, plan: &Arc<Plan>, lagging: &BTreeMap<ArrangementId, Option<Time>>) {
+    /// Follows a commit. `lagging` has the arrangements that are outside the tick, and how far each has come.
+    pub fn observe(&mut self, now: Time, plan: &Arc<Plan>, lagging: &BTreeMap<ArrangementId, Lag>) {
         let (previous, previous_plan) = self.observed.replace((now, plan.clone())).unwrap_or((now, plan.clone()));
         self.views.retain(|id, _| lagging.contains_key(id));
-        for (&id, &frontier) in lagging {
+        for (&id, &Lag { frontier, may_slow_writes }) in lagging {
             let is_table = |id: &ArrangementId| plan.arrangement(*id).is_some_and(|it| it.inputs().is_empty());
             let view = self.views.entry(id).or_insert_with(|| LaggingView {
                 tables: plan.upstream(id).into_iter().filter(is_table).collect(),
                 stale_since: previous_plan.arrangement(id).map(|_| now),
                 catch_up: None,
+                may_slow_writes,
             });
+            view.may_slow_writes = may_slow_writes;
             view.follow(previous, now, frontier);
         }
 
         // For each table of such a view, its lowest rates, and the time from which its admissions are needed.
         let mut limits = BTreeMap::<ArrangementId, (Rates, Time)>::new();
-        for view in self.views.values() {
+        for view in self.views.values().filter(|view| view.may_slow_writes) {
             let Some(catch_up) = &view.catch_up else { continue };
             for id in &view.tables {
                 let (rates, needed_from) = limits.entry(*id).or_insert((Rates::UNLIMITED, now));

@@ -148,7 +148,8 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
     let behind = survey.views.iter().filter(|view| matches!(view.state, State::Lagging | State::Building));
     let names = Vec::from_iter(behind.map(|view| view.name.as_str()));
     if is_lagging && !names.is_empty() {
-        let advice = "Unless it catches up, writes to its tables are slowed. Add nodes, or make it cheaper.";
+        let advice =
+            "Reads of it wait. EXPLAIN ANALYZE VIEW says what it costs. Add nodes, make it cheaper, or pause it.";
         return ("a view lags", format!("{}. {advice}", listed(&names)));
     }
     let recent = last(samples, CATCH_UP_SAMPLES);

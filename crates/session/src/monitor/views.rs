@@ -13,7 +13,7 @@ pub struct View {
     pub name: String,
     pub kind: &'static str,
     pub state: State,
-    /// By how much it is behind the last commit. `None` while it is being built.
+    /// By how much it is behind the last commit. `None` while it is being built or is paused.
     pub lag_ms: Option<u64>,
     /// How many cores it has kept busy in the last few seconds.
     pub cpu_share: f64,
@@ -32,6 +32,7 @@ pub enum State {
     Lagging,
     Building,
     Failed,
+    Paused,
 }
 
 impl View {
@@ -72,7 +73,13 @@ impl View {
             if stopped.contains(&relation.id) {
                 view.state = State::Failed;
             }
-            Some(Self { lag_ms: (view.state != State::Building).then_some(view.lag_ms.unwrap_or(0)), ..view })
+            if catalog.is_paused(relation.id) {
+                view.state = State::Paused;
+            }
+            Some(Self {
+                lag_ms: (!matches!(view.state, State::Building | State::Paused)).then_some(view.lag_ms.unwrap_or(0)),
+                ..view
+            })
         };
         catalog.relations().filter(|relation| !relation.is_table()).filter_map(|relation| describe(relation)).collect()
     }

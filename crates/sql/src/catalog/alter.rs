@@ -62,6 +62,9 @@ impl Catalog {
         match self.new_name_of(&definition.name, actions)? {
             Some(name) => self.rename(definition, name).map(Altered::to),
             None if relation.is_table() => self.alter_table(relation, actions, statement),
+            None if let (Kind::MaterializedView, [Action::SetOptions(changes)]) = (relation.kind, actions) => {
+                self.set_view_options(relation, changes)
+            }
             None => Err(Error::unsupported(format!("this change to a {}", relation.kind.noun()))
                 .with_hint("It can be renamed, moved to another schema, or replaced.")),
         }

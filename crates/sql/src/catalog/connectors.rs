@@ -194,6 +194,7 @@ impl Catalog {
         self.keys.protect_options(&mut connector)?;
         let mut catalog = self.clone();
         catalog.connectors.insert(connector.id, Arc::new(connector));
+        catalog.check_no_sink_is_starved()?;
         check_count(catalog.connectors.len(), "sources and sinks").map(|()| catalog)
     }
 
@@ -236,8 +237,10 @@ impl Catalog {
         Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Make the change where the source reads from."))
     }
 
-    /// Fails if any of `relations` rests on a source's table that can't be read at `time`, or goes by a stored type's text.
+    /// Fails if any of `relations` is paused, rests on a source's table that can't be read at `time`, or goes by a stored
+    /// type's text.
     pub fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
+        relations.iter().try_for_each(|relation| self.check_not_paused(relation))?;
         relations.iter().try_for_each(|relation| self.stand_ins(relation).map(drop))?;
         let is_unreadable = |why: &Unreadable| !matches!(why, Unreadable::Before(loaded) if *loaded <= time);
         if !self.connectors().any(|source| source.unreadable.values().any(is_unreadable)) {

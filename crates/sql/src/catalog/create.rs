@@ -128,6 +128,7 @@ impl Catalog {
         form.name_constraints(&table.qualified.name, |_| false);
         check_constraints(&form)?;
         let (options, primary) = (Options::of(&form.options)?, form.primary_key().map(|key| key.columns.clone()));
+        options.check_has_no_pace()?;
         table.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::for_planning(self, table, path);
         if options.edition.is_some() {
@@ -221,6 +222,7 @@ impl Catalog {
         if !statement.materialized {
             view.kind = Kind::View;
             refuse(&[(options.key.is_some() || options.retain.is_some(), "WITH on a plain view")])?;
+            options.check_has_no_pace()?;
             return Ok(Vec::new());
         }
         refuse(&[(bound.outputs.is_empty(), "a view with no columns")])?;
@@ -233,6 +235,8 @@ impl Catalog {
         view.schema = schema(tightened.collect())?;
         view.for_arrow =
             Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
+        view.is_paused = options.is_paused == Some(true);
+        view.has_backpressure = options.has_backpressure == Some(true);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted)
     }

@@ -1,6 +1,6 @@
 //! `EXPLAIN`: what a query computes, how it reads its relations, and which arrangements keep a view up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dataflow::Origin;
@@ -12,6 +12,7 @@ use crate::bind::{Binder, Bound};
 use crate::budget::{self, Planning};
 use crate::logical_plan::{self, Tree};
 use crate::scalar::{build, listed};
+use crate::statement::Subscribe;
 use crate::{Error, Result, Scan, Session, SqlType, Statement};
 
 /// What the running cluster has to say of some arrangements.
@@ -21,6 +22,19 @@ impl Catalog {
     /// The lines of `EXPLAIN subject`.
     pub fn explain(&self, subject: &Statement, session: &Session, remarks: &Remarks) -> Result<Vec<String>> {
         Planning::Statement.run(|| self.explain_statement(subject, session, remarks))
+    }
+
+    /// Those that keep up to date what a subscription reads, each once.
+    pub fn arrangements_of(&self, subscribe: &Subscribe, session: &Session) -> Result<Vec<ArrangementId>> {
+        let mut binder = Binder::new(self, None).in_zone(session.zone()).on_path(session.path());
+        binder.computes_unbuilt_views = false;
+        let tree = Planning::Statement.run(|| binder.plan(&subscribe.query))?.tree;
+        let layouts = tree.operators().into_iter().filter_map(|operator| match operator {
+            Tree::Get { origin: logical_plan::Origin::Relation(relation), .. } => relation.layout.as_ref(),
+            _ => None,
+        });
+        let upstream = BTreeSet::from_iter(layouts.flat_map(|layout| self.plan.upstream(layout.arrangement)));
+        Ok(upstream.into_iter().collect())
     }
 
     fn explain_statement(&self, subject: &Statement, session: &Session, remarks: &Remarks) -> Result<Vec<String>> {
@@ -88,6 +102,7 @@ impl Catalog {
             lines.extend(remarks.get(&layout.arrangement).map(|remark| format!("  {remark}")));
             return Ok(lines);
         }
+        lines.extend(self.is_paused(relation.id).then(|| "Paused".to_owned()));
         lines.push("Arrangements:".to_owned());
         for id in self.plan.upstream(layout.arrangement) {
             lines.extend(self.describe(id, relation));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 
+use super::pace::{BACKPRESSURE, PAUSED};
 use crate::scalar::{Evaluator, build};
 use crate::statement::identifier;
 use crate::types::INTERVAL;
@@ -17,6 +18,8 @@ pub struct Options {
     pub replaces: Option<bool>,
     pub expires_at: Option<String>,
     pub zone: Option<Zone>,
+    pub is_paused: Option<bool>,
+    pub has_backpressure: Option<bool>,
     /// For pg_dump, which can't put `EDITION` before a statement.
     pub edition: Option<Edition>,
 }
@@ -37,6 +40,7 @@ impl Options {
         for option in options {
             let ast::SqlOption::KeyValue { key, value } = option else { return Err(invalid_option(option)) };
             let text = match value {
+                ast::Expr::Value(value) if let ast::Value::Boolean(flag) = value.value => Some(flag.to_string()),
                 ast::Expr::Value(value) => value.value.clone().into_string(),
                 ast::Expr::Identifier(word) => Some(crate::spelled(&identifier(word))),
                 _ => None,
@@ -56,6 +60,10 @@ impl Options {
             match name.as_str() {
                 "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
                 "edition" if parsed.edition.is_none() => parsed.edition = Some(Edition::numbered(&text)?),
+                PAUSED if parsed.is_paused.is_none() => parsed.is_paused = Some(flag(&text).ok_or_else(invalid)?),
+                BACKPRESSURE if parsed.has_backpressure.is_none() => {
+                    parsed.has_backpressure = Some(flag(&text).ok_or_else(invalid)?);
+                }
                 "expires_at" if parsed.expires_at.is_none() => parsed.expires_at = Some(text),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
@@ -68,6 +76,12 @@ impl Options {
             }
         }
         Ok(parsed)
+    }
+
+    /// Fails if it has one that only a materialized view can.
+    pub fn check_has_no_pace(&self) -> Result<()> {
+        let given = self.is_paused.map(|_| PAUSED).or(self.has_backpressure.map(|_| BACKPRESSURE));
+        given.map_or(Ok(()), |name| Err(invalid_option(name).with_hint("It is only for a materialized view.")))
     }
 }
 
@@ -88,6 +102,15 @@ pub(super) fn column_name(written: &str) -> String {
     let written = written.trim();
     let quoted = written.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     quoted.map_or_else(|| written.to_ascii_lowercase(), str::to_owned)
+}
+
+/// A keyword that is written as a word comes in quotes.
+pub(super) fn flag(text: &str) -> Option<bool> {
+    match text.trim_matches('"').to_ascii_lowercase().as_str() {
+        "true" | "on" => Some(true),
+        "false" | "off" => Some(false),
+        _ => None,
+    }
 }
 
 fn duration(text: &str) -> Option<Duration> {

@@ -94,7 +94,13 @@ impl Catalog {
         let columns = fields.map(|it| (it.name(), SqlType::of_field(it), relation.is_table() && it.is_nullable()));
         let mut meaning = vec![
             ("another name", format!("{} {:?}", relation.kind.noun(), relation.qualified)),
-            ("other options", format!("{:?} {}", relation.retain, relation.refuses_duplicates)),
+            (
+                "other options",
+                format!(
+                    "{:?}",
+                    (relation.retain, relation.refuses_duplicates, relation.is_paused, relation.has_backpressure)
+                ),
+            ),
         ];
         if !is_pinned {
             meaning.push(("other columns", format!("{:?}", Vec::from_iter(columns))));

@@ -50,6 +50,9 @@ pub struct Relation {
     pub layout: Option<Layout>,
     /// How long past times stay readable with no reader holding them.
     pub retain: Option<Duration>,
+    /// Its own options. See [`Catalog::is_paused`](crate::Catalog::is_paused).
+    pub(super) is_paused: bool,
+    pub(super) has_backpressure: bool,
     /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
     pub refuses_duplicates: bool,
     pub expiry: Option<super::expiry::Expiry>,
@@ -180,6 +183,8 @@ impl Relation {
             for_arrow: None,
             layout: None,
             retain: None,
+            is_paused: false,
+            has_backpressure: false,
             refuses_duplicates: false,
             expiry: None,
             checks: Vec::new(),

@@ -172,9 +172,10 @@ impl Rows {
         filters.dedup();
         let schema = self.positional_schema();
         let mut flow = self.base.clone();
+        let demands = Vec::from_iter(filters.iter().filter_map(demand));
         // A step of several filters would go on to one that can fail with the rows for which another is NULL.
-        if filters.len() <= MAX_FILTER_STEPS || !filters.iter().any(Scalar::can_fail) {
-            for (position, values) in filters.iter().filter_map(demand) {
+        if !demands.is_empty() && (filters.len() <= MAX_FILTER_STEPS || !filters.last().is_some_and(Scalar::can_fail)) {
+            for (position, values) in demands {
                 flow = flow.demanding(position, values)?;
             }
         }

@@ -82,6 +82,21 @@ pub fn with_option(statement: &str, option: &str) -> String {
     }
 }
 
+/// A `CREATE` of a view, with `options` in place of those that it has. They may be none.
+pub fn with_only_options(statement: &str, options: &str) -> String {
+    let tokens = super::tokens::tokenize(statement).unwrap_or_default();
+    let position_of = |words: &[&str]| {
+        let mut depth = 0;
+        tokens.iter().position(|token| {
+            depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+            depth == 0 && words.iter().any(|word| is_word(token, word))
+        })
+    };
+    let Some((start, end)) = position_of(&["with", "as"]).zip(position_of(&["as"])) else { return statement.into() };
+    let clause = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
+    format!("{}{clause} {}", source_text(statement, &tokens[..start]), source_text(statement, &tokens[end..]))
+}
+
 /// The query in a `CREATE` of a view.
 pub fn query_in(statement: &str) -> Option<String> {
     let tokens = super::tokens::tokenize(statement).ok()?;

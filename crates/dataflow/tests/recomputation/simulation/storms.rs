@@ -69,7 +69,8 @@ impl Simulation<'_> {
             run.workers[victim].clear();
             run.enter_unmoved();
         }
-        let stalest = run.workers[0].lagging_views().into_values().min().unwrap_or(Some(Time::MAX));
+        let stalest =
+            run.workers[0].lagging_views().into_values().map(|lag| lag.frontier).min().unwrap_or(Some(Time::MAX));
         run.seen.last_lag_ticks = run.committed.iter().filter(|tick| Some(Time(tick.now as u64)) > stalest).count();
         run.check_caught_up();
         outcome

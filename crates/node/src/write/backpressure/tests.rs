@@ -36,6 +36,10 @@ fn plan() -> Arc<Plan> {
     Arc::new(plan)
 }
 
+fn lagging(frontier: Option<Time>) -> BTreeMap<ArrangementId, Lag> {
+    [(TABLE, Lag { frontier, may_slow_writes: true })].into()
+}
+
 fn run(view: View) -> Outcome {
     run_with(view, BATCH_UPDATES)
 }
@@ -63,7 +67,7 @@ fn run_with(view: View, batch_updates: usize) -> Outcome {
             frontier = Some(std::mem::replace(&mut round_through, now));
             round_ends_ms = now.0 + view.fixed_ms + (offered_in_ms as f64 * view.overload) as u64;
         }
-        backpressure.observe(now, &plan, &[(TABLE, frontier)].into());
+        backpressure.observe(now, &plan, &lagging(frontier));
         let lag_ms = frontier.map_or(0, |frontier| elapsed_ms(frontier, now));
         outcome.worst_lag_ms = outcome.worst_lag_ms.max(lag_ms);
         if now.0 > RUN_MS / 2 {
@@ -114,7 +118,7 @@ fn behind_a_view_that_stands_still_small_writes_go_at_once_and_large_ones_now_an
         }
         assert!(backpressure.allows(TABLE, 10, now));
         backpressure.admit(TABLE, 10, now);
-        backpressure.observe(now, &plan, &[(TABLE, Some(Time(0)))].into());
+        backpressure.observe(now, &plan, &lagging(Some(Time(0))));
     }
     assert_eq!(large_writes, 5);
 }
@@ -125,9 +129,20 @@ fn a_view_that_is_computed_again_counts_as_stale_and_a_new_one_does_not() {
         let mut backpressure = Backpressure::default();
         backpressure.observe(Time(1_000), &plan_before, &BTreeMap::new());
         for now in [2_000, 9_000] {
-            backpressure.observe(Time(now), &plan(), &[(TABLE, None)].into());
+            backpressure.observe(Time(now), &plan(), &lagging(None));
         }
         assert_eq!(backpressure.lag(), Duration::from_millis(lag_ms));
         assert!(!backpressure.slows(TABLE));
     }
+}
+
+#[test]
+fn a_view_that_has_not_asked_to_slows_nobody_and_its_lag_is_reported() {
+    let mut backpressure = Backpressure::default();
+    for now in (1..=100).map(|second| Time(1000 * second)) {
+        assert!(backpressure.allows(TABLE, 1_000_000, now));
+        backpressure.admit(TABLE, 1_000_000, now);
+        backpressure.observe(now, &plan(), &[(TABLE, Lag { frontier: Some(Time(0)), may_slow_writes: false })].into());
+    }
+    assert_eq!(backpressure.lag(), Duration::from_secs(99));
 }

@@ -79,7 +79,10 @@ impl Footprint {
         let (mut relations, mut renamed, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
         for old in before.definitions.values().filter(|it| it.is_visible()) {
             let new = after.definitions.get(&old.id).filter(|it| it.is_visible());
-            if new.is_some_and(|new| Arc::ptr_eq(old, new) || new.name == old.name && new.form == old.form) {
+            // A view's options are in its statement.
+            let has_same_options = |new: &Definition| old.form != Some(Form::View) || new.sql == old.sql;
+            let is_same = |new: &Definition| new.name == old.name && new.form == old.form && has_same_options(new);
+            if new.is_some_and(|new| Arc::ptr_eq(old, new) || is_same(new)) {
                 continue;
             }
             dropped.extend(new.is_none().then_some(old.id));

@@ -2,7 +2,7 @@
 
 use super::table::{collation, column, element, identity, is_at_constraint, options};
 use super::{Command, tag};
-use crate::catalog::{SEQUENCE, SequenceOptions, Table};
+use crate::catalog::{PAUSED, SEQUENCE, SequenceOptions, Table};
 use crate::statement::Cursor;
 use crate::{Error, Result, WrittenName};
 
@@ -83,6 +83,10 @@ pub fn alter(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
         } else {
             Action::RenameColumn { old, new }
         }]
+    } else if noun == "materialized view"
+        && let Some(word) = cursor.eat_any(&["pause", "resume"])
+    {
+        vec![Action::SetOptions(vec![(PAUSED.to_owned(), (word == "pause").then(|| "true".to_owned()))])]
     } else if noun == SEQUENCE && !cursor.is_at("owner") {
         vec![Action::Sequence(sequence_options(cursor)?)]
     } else {
