@@ -31,7 +31,16 @@ For the third, background rounds go ahead of a tick only while they have had les
 
 ## Measured
 
-HEAVY
+One node of four workers on eight quiet cores, for 12 s, in optimized builds with debug assertions. One run each.
+
+| The alerts' delay | Median | Longest | The heavy view's lag at the end |
+| --- | --- | --- | --- |
+| Before, alone | 0.03 s | 0.16 s | |
+| Before, beside the heavy view | 0.39 s | 7.45 s | 1.8 s |
+| After, alone | 0.10 s | 0.28 s | |
+| After, beside the heavy view | 0.27 s | 0.82 s | 5.1 s |
+
+The later build has the exchange by node too. We did not find why the alerts alone were slower in it.
 
 We did not measure the three changes apart.
 
