@@ -26,8 +26,6 @@ pub struct CheckpointVote {
     pub wanted_after: Option<Time>,
     /// Whether one of them has no room for views on its disk.
     pub is_crowded: bool,
-    /// Of the shards that are to get other owners after a checkpoint, how many those have read into memory.
-    pub loaded_shards: u32,
 }
 
 impl CheckpointVote {
@@ -35,7 +33,6 @@ impl CheckpointVote {
         self.done = self.done.into_iter().chain(other.done).min();
         self.wanted_after = self.wanted_after.max(other.wanted_after);
         self.is_crowded |= other.is_crowded;
-        self.loaded_shards = self.loaded_shards.saturating_add(other.loaded_shards);
     }
 }
 

@@ -38,8 +38,6 @@ pub(crate) const HUNG_SYNC: Duration = beats(100);
 pub(crate) const PERIOD: Duration = beats(5);
 /// Figures describe about this long: several ticks, and yet a single stall is soon forgotten.
 pub(crate) const WINDOW: Duration = beats(20);
-/// A cluster is calm once its ticks have been on time for this long, which spans the gaps in a spell of trouble.
-pub(crate) const CALM: Duration = beats(100);
 
 /// Data that is missing is waited for this long before other nodes are tried. A process restarts in less.
 pub(crate) const DATA_WAIT: Duration = beats(50);

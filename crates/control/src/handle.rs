@@ -310,6 +310,11 @@ impl Control {
         self.shell.figures.lock().refuses_replicas = refuses;
     }
 
+    /// See [`crate::Measurements::loaded_shards`].
+    pub fn set_loaded_shards(&self, generation: Generation, shards: u32) {
+        self.shell.figures.lock().loaded_shards = (generation, shards);
+    }
+
     /// Starts moving the shards off the node at `address`, which is then left out until its process restarts. An
     /// absent node has none to move. Returns once that is decided; the node has left when it is not a member.
     /// Unless it `is_forced`, it is refused if the others lack the memory or the disk.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use exchange::Address;
+use repr::Generation;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{FAILING_SYNC, HUNG_SYNC, OVERDUE_TICK};
@@ -30,6 +31,8 @@ pub struct Measurements {
     pub stored_bytes: u64,
     /// Whether its disk has lately kept failing to save a copy that it lacks.
     pub refuses_replicas: bool,
+    /// How many of the shards that are to become its own it has read into memory, and in which generation it counted them.
+    pub loaded_shards: (Generation, u32),
 }
 
 impl Measurements {

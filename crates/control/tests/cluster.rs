@@ -43,10 +43,9 @@ async fn follow(control: Control, me: Address, mut directives: mpsc::Receiver<Di
                 });
                 let topology = current.as_ref().unwrap();
                 let next_owners = topology.shards.iter().filter_map(|shard| shard.next_owner());
-                let mut vote = Vote::default();
-                vote.checkpoint.loaded_shards =
-                    next_owners.filter(|owner| topology.member(owner.node).address == me).count() as u32;
-                control.vote(topology.generation, open.time, vote);
+                let coming = next_owners.filter(|owner| topology.member(owner.node).address == me).count();
+                control.set_loaded_shards(topology.generation, coming as u32);
+                control.vote(topology.generation, open.time, Vote::default());
             }
             Directive::Commit(commit) => seen.send_modify(|seen| seen.committed = commit.time),
             Directive::Revise(_) | Directive::Excluded { .. } => {}

@@ -86,7 +86,7 @@ impl Listing {
     }
 
     pub fn release(&mut self, span: &Span) {
-        self.has_garbage |= !self.spans.within(span).is_empty();
+        self.has_garbage |= self.spans.meets(span);
         self.spans.remove(span);
         self.readable.remove(span);
     }
@@ -153,7 +153,7 @@ impl Index {
     }
 
     pub fn may_have_logged(&self, generation: Generation, span: &Span) -> bool {
-        self.logged.get(&generation).is_some_and(|logged| !logged.within(span).is_empty())
+        self.logged.get(&generation).is_some_and(|logged| logged.meets(span))
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Listing> {
@@ -191,7 +191,7 @@ impl Index {
         let with_bases = Span::new(self.key_hashes_logged_after_chains(), Time::MIN, Time::MAX);
         let saved = self.of_kind(Kind::Snapshot).map(|snapshot| snapshot.spans.through()).max();
         let passed = self.of_kind(Kind::Segment).filter(|segment| Some(segment.spans.through()) <= saved);
-        passed.filter(|segment| segment.spans.within(&with_bases).is_empty()).map(|segment| segment.bytes).sum()
+        passed.filter(|segment| !segment.spans.meets(&with_bases)).map(|segment| segment.bytes).sum()
     }
 
     /// Key hashes are taken to have equal shares of the segments that are kept for them.
@@ -259,7 +259,7 @@ impl Index {
         let (after, through) = snapshot.times();
         let own = Span::new(snapshot.spans.key_hashes(), after, through);
         let is_wider = move |other: &Listing| other.times().0 < after || other.times().1 > through;
-        self.of_kind(Kind::Snapshot).filter(move |other| is_wider(other) && !other.readable.within(&own).is_empty())
+        self.of_kind(Kind::Snapshot).filter(move |other| is_wider(other) && other.readable.meets(&own))
     }
 
     /// Lists a synced snapshot, which takes over from all that it makes needless, and gives way to wider ones.
@@ -286,7 +286,7 @@ impl Index {
         self.pending.values().filter(|pending| {
             let covered = Span::new(pending.spans.key_hashes(), Time::MIN, pending.spans.through());
             let mut later = self.files.range(pending.file.number + 1..).map(|(_, listing)| listing);
-            later.any(|later| later.kind == Kind::Snapshot && !later.readable.within(&covered).is_empty())
+            later.any(|later| later.kind == Kind::Snapshot && later.readable.meets(&covered))
         })
     }
 
@@ -354,7 +354,7 @@ impl Index {
         }
         // If an older disk was copied over this one, a snapshot can be both pending and promoted.
         let Some(listing) = self.files.get_mut(&number) else { return };
-        if !listing.readable.within(&lost).is_empty() {
+        if listing.readable.meets(&lost) {
             listing.is_damaged = true;
             listing.readable.remove(&lost);
             let damage = listing.damage(Harm::Corrupt, lost);

@@ -65,7 +65,7 @@ impl Spans {
     }
 
     pub fn remove(&mut self, removed: &Span) {
-        if self.iter().all(|span| span.through <= removed.after || removed.through <= span.after) {
+        if !self.meets(removed) {
             return;
         }
         for span in std::mem::take(&mut self.0) {
@@ -77,6 +77,14 @@ impl Spans {
             self.add(Span::new(span.key_hashes.difference(&both.key_hashes), span.after, span.through));
             self.add(Span::new(both.key_hashes, both.through, span.through));
         }
+    }
+
+    /// Whether any of it is [within](Self::within) `bounds`. Most files have none, and are asked often.
+    pub fn meets(&self, bounds: &Span) -> bool {
+        self.iter().any(|span| {
+            span.after.max(bounds.after) < span.through.min(bounds.through)
+                && span.key_hashes.ranges().iter().any(|range| bounds.key_hashes.overlaps(*range))
+        })
     }
 
     pub fn within(&self, bounds: &Span) -> Self {

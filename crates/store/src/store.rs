@@ -287,7 +287,7 @@ impl Store {
     /// The pending snapshot of all of `range` for the checkpoint `through`.
     pub fn pending(&self, range: HashRange, through: Time) -> Option<Snapshot> {
         let index = self.0.index.lock();
-        let is_it = |listing: &&Listing| listing.spans.through() == through && listing.spans.key_hashes().covers(range);
+        let is_it = |listing: &&Listing| listing.spans.through() == through && listing.spans.covers(range);
         Snapshot::of(self, index.pending.values().rfind(is_it)?)
     }
 

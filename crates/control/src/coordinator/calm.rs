@@ -1,17 +1,17 @@
 //! Has joins and moves wait for a moment at which they do no harm.
 //!
 //! A new generation discards the open ticks, and whatever views and checkpoints have done that is not yet saved. So one that
-//! no failure forces waits until ticks have been on time for a while, views are current, and no checkpoint is under way.
+//! no failure forces waits until the last few ticks were on time, views are current, and no checkpoint is under way.
 //! Each wait has a bound, so a cluster that is never calm still grows and drains. One that is idle is calm at once.
 
 use std::time::Duration;
 
 use super::run::Run;
 use crate::Checkpoints;
-use crate::clock::{BEAT, CALM, OVERDUE_TICK, PERIOD, WINDOW};
+use crate::clock::{BEAT, OVERDUE_TICK, PERIOD, UNFINISHED, WINDOW, beats};
 
-/// Long enough for one spell of late ticks to be followed by a whole [`CALM`].
-const MAX_WAIT: Duration = CALM.saturating_mul(3).checked_div(2).unwrap();
+/// Views that take longer to catch up are short of cores, which a join or a move may bring.
+const MAX_WAIT: Duration = beats(150);
 /// Beyond so many members a new generation takes long whatever it is for, and a second among a thousand.
 const MANY_MEMBERS: usize = 64;
 /// So one lasts this long for each further member, and those that arrive meanwhile join together.
@@ -42,7 +42,8 @@ impl Calm {
         let has_just_begun = self.checkpoint_saved_at.is_some_and(|at| now < at + PERIOD);
         if is_young(now, run) {
             Some("the last generation has only just begun")
-        } else if self.waited < MAX_WAIT && run.was_late_within(now, CALM) {
+        } else if self.waited < UNFINISHED && run.was_late_within(now, WINDOW) {
+            // By then any node that is to blame has gone. What is left is load, perhaps that of the heirs whom the change relieves.
             Some("ticks are late")
         } else if self.waited < MAX_WAIT && run.are_views_behind() {
             Some("views are catching up")

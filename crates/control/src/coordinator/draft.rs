@@ -3,12 +3,13 @@
 //! Shards stay exactly where they are unless the members have changed, an owner lacks memory, a disk takes no new copies or
 //! is to be tried again, or it is time for them to move.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use exchange::Address;
 use repr::HashRanges;
 
+use super::health::Roster;
 use super::{Coordinator, Phase};
 use crate::ledger::Draft;
 use crate::placement::{self, Site};
@@ -24,22 +25,27 @@ const REPORTS_WAIT: Duration = Duration::from_millis(300);
 const STUCK_TIME: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
-/// Decides when moving shards switch owners. Each switch pauses the ticks, so all go together, once their new owners have read
-/// them into memory. They do so just after a checkpoint, so that there is next to nothing to recompute. One is asked for once
-/// every copy is filled. Before that, they go with any that comes if only copies that others will hold are still filling.
+/// Decides when moving shards switch owners. Each switch pauses the ticks, so a node gets all its shards together, once it has read
+/// them into memory, and so do all nodes that began to wait together. But none waits for one that began later, or a wave of
+/// restarts would hold them all back. Shards switch just after a checkpoint, so that there is next to nothing to recompute.
 #[derive(Default)]
 pub(super) struct Moves {
     not_before: Duration,
     fresh_until: Duration,
     reports_due: Duration,
-    /// The topology's revision, and the shards that votes say are loaded.
-    progress: (u64, usize),
+    /// The next owners that have waited longest.
+    first: BTreeSet<Address>,
+    /// The topology's revision, and how many shards each next owner has read.
+    progress: (u64, BTreeMap<NodeId, u32>),
     stuck_at: Duration,
 }
 
 impl Moves {
-    pub fn begin(&mut self) {
-        self.progress = (0, 0);
+    pub fn begin(&mut self, topology: &Topology) {
+        let waiting = placement::handovers(topology).into_keys().map(|node| topology.member(node).address.clone());
+        let waiting = BTreeSet::from_iter(waiting);
+        self.first = if self.first.is_disjoint(&waiting) { waiting } else { &self.first & &waiting };
+        self.progress = Default::default();
     }
 
     /// Input piles up during a pause, and should be worked off before the next.
@@ -48,20 +54,31 @@ impl Moves {
         self.stuck_at = now + STUCK_TIME;
     }
 
-    pub fn observe(&mut self, now: Duration, topology: &Topology, loaded_shards: u32) {
-        let progress = (topology.revision, loaded_shards as usize);
-        if std::mem::replace(&mut self.progress, progress) != progress {
-            self.stuck_at = now + STUCK_TIME;
+    pub fn observe(&mut self, now: Duration, topology: &Topology, roster: &Roster) {
+        let loaded = |node| {
+            let (generation, shards) = roster.measurements(now, &topology.member(node).address)?.loaded_shards;
+            (generation == topology.generation).then_some((node, shards))
+        };
+        let progress = (topology.revision, placement::handovers(topology).into_keys().filter_map(loaded).collect());
+        if self.progress != progress {
+            (self.progress, self.stuck_at) = (progress, now + STUCK_TIME);
         }
     }
 
-    fn are_loaded(&self, topology: &Topology) -> bool {
-        self.progress.1 >= placement::handovers(topology).loadable
+    /// The next owners that would rather have none of their shards yet.
+    fn unready(&self, now: Duration, topology: &Topology) -> BTreeSet<NodeId> {
+        let mut handovers = placement::handovers(topology);
+        handovers.retain(|node, it| {
+            self.progress.1.get(node).map_or(0, |loaded| *loaded as usize) < it.loadable
+                || it.filled == 0
+                || (it.filling > 0 && now < self.stuck_at)
+        });
+        handovers.into_keys().collect()
     }
 
     /// Whether all that is moving is ready to switch.
-    fn are_ready(&self, topology: &Topology) -> bool {
-        placement::can_switch(topology) && self.are_loaded(topology)
+    fn are_ready(&self, now: Duration, topology: &Topology) -> bool {
+        placement::can_switch(topology) && self.unready(now, topology).is_empty()
     }
 
     pub fn checkpoint_saved(&mut self, now: Duration) {
@@ -72,18 +89,20 @@ impl Moves {
     }
 
     pub fn wants_checkpoint(&self, now: Duration, topology: &Topology) -> bool {
-        now >= self.not_before.max(self.fresh_until) && self.are_ready(topology)
+        now >= self.not_before.max(self.fresh_until) && self.are_ready(now, topology)
     }
 
+    /// Before all is ready, those that are go with any checkpoint that comes.
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
         let is_part_due = || {
-            let placement::Handovers { filled, filling, .. } = placement::handovers(topology);
+            let unready = self.unready(now, topology);
+            let is_first = |node: &NodeId| self.first.contains(&topology.member(*node).address);
             // A pause would also hold up a repair.
-            let are_all_filled = filling == 0 && topology.shards_short_of_copies() == 0;
-            let is_worth_a_pause = filled > 0 && (are_all_filled || now >= self.stuck_at);
-            is_worth_a_pause && now >= self.reports_due && self.are_loaded(topology)
+            let is_their_turn = !unready.iter().any(is_first) && topology.shards_short_of_copies() == 0;
+            unready.len() < placement::handovers(topology).len() && (is_their_turn || now >= self.stuck_at)
         };
-        (self.not_before..self.fresh_until).contains(&now) && (self.are_ready(topology) || is_part_due())
+        (self.not_before..self.fresh_until).contains(&now)
+            && (self.are_ready(now, topology) || (now >= self.reports_due && is_part_due()))
     }
 }
 
@@ -126,8 +145,8 @@ impl Coordinator {
         draft.shards = if must_repair || to_pass_over.is_some() {
             let site = Site { returning: self.returning(old, &draft.members), ..self.site(&draft) };
             placement::repair(old, &site, &self.concerns.stall.unloadable())
-        } else if !failed && (self.moves.are_ready(old) || self.moves.is_due(now, old)) {
-            placement::switch(old)
+        } else if !failed && (self.moves.are_ready(now, old) || self.moves.is_due(now, old)) {
+            placement::switch(old, &self.moves.unready(now, old))
         } else {
             old.shards.clone()
         };

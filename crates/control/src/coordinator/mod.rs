@@ -210,7 +210,7 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
             let is_calm = self.calm.objection(awake, run, Default::default()).is_none();
-            self.moves.observe(awake, &topology, run.loaded_shards());
+            self.moves.observe(awake, &topology, &self.roster);
             run.wants_checkpoint = is_calm && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
@@ -344,7 +344,7 @@ impl Coordinator {
         self.roster.begin(awake, &topology);
         self.concerns.begin();
         self.to_shed.clear();
-        self.moves.begin();
+        self.moves.begin(&topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
         let last = last.topology.as_deref();
@@ -356,7 +356,10 @@ impl Coordinator {
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
         let is_left_out = (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some();
-        if is_left_out && !self.roster.answer(me).is_some_and(|own| self.roster.has_worse_disk(own)) {
+        // If all voters are left out, they would pass the lead round, and none would keep it long enough to end a probation.
+        let voters = self.clocks.voters();
+        let has_better = voters.is_empty() || voters.iter().any(|voter| topology.node_at(voter).is_some());
+        if is_left_out && has_better && !self.roster.answer(me).is_some_and(|own| self.roster.has_worse_disk(own)) {
             out.push(Action::Resign(None));
         }
     }

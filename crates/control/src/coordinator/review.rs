@@ -204,7 +204,8 @@ impl Coordinator {
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
         let is_wanted = members != topology.members || self.ledger.keeps_erased();
-        let is_filled = || placement::can_switch(topology) || placement::handovers(topology).filled > 0;
+        let is_filled =
+            || placement::can_switch(topology) || placement::handovers(topology).values().any(|it| it.filled > 0);
         // While the catalog keeps changing, a node that waits to join has to plan it again and again.
         let is_preparing =
             self.roster.present(now).any(|it| !self.is_prepared(it) && !self.has_left(topology, &it.member));

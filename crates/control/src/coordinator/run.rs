@@ -119,11 +119,6 @@ impl Run {
         self.tally.vote.are_views_behind
     }
 
-    /// See [`crate::CheckpointVote::loaded_shards`].
-    pub fn loaded_shards(&self) -> u32 {
-        self.tally.vote.checkpoint.loaded_shards
-    }
-
     pub fn has_committed(&self) -> bool {
         self.feed.commit.is_some()
     }

@@ -50,9 +50,11 @@ impl Gauges {
             link: next(before.link, travelling),
         };
         let (paused_percent, round_trip_ms) = ((100.0 * self.paused_share) as u32, round_trip.as_millis() as u32);
+        let has_news =
+            sample.figures.loaded_shards != self.latest.loaded_shards || !(paused + syncing + travelling).is_zero();
         self.latest = Measurements { paused_percent, round_trip_ms, delays, ..sample.figures };
 
-        let is_due = !(paused + syncing + travelling).is_zero() || uptime >= self.published_at + PERIOD;
+        let is_due = has_news || uptime >= self.published_at + PERIOD;
         self.published_at = if is_due { uptime } else { self.published_at };
         is_due
     }

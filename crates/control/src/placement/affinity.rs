@@ -32,7 +32,7 @@ pub(super) fn offers(site: &Site, ring: &Ring, shards: &[(Shard, &Holders)]) -> 
         let is_away = |node: NodeId| !homes[node.index()].contains(&middle);
         let goal_owner = held.goal_owner.filter(|node| *node != shard.owner.node);
         begun.extend(goal_owner.map(|node| (is_away(node), offer(node))));
-        for node in returning(site, shard) {
+        for &node in &held.returning {
             // A node's own shards were backed by its neighbours, and now lie apart from the rest of their owners'.
             let strangers = held.copies.iter().filter(|copy| !ring.neighbours(node).contains(&copy.node)).count();
             let is_with_stranger = !ring.neighbours(node).contains(&shard.owner.node);
@@ -57,8 +57,8 @@ fn homes(site: &Site) -> Vec<Range<u128>> {
 }
 
 /// The nodes that should keep or get replicas of a shard that `owner` is to have, best first.
-pub(super) fn replicas(site: &Site, shard: &Shard, held: &Holders, owner: NodeId) -> Vec<NodeId> {
-    let mut nodes = returning(site, shard);
+pub(super) fn replicas(shard: &Shard, held: &Holders, owner: NodeId) -> Vec<NodeId> {
+    let mut nodes = held.returning.clone();
     if held.goal_owner == Some(owner) {
         nodes.extend(&held.goal_replicas);
     }

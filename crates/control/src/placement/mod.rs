@@ -85,6 +85,8 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     let holders = |shard: &Shard| Holders {
         copies: shard.copies.iter().filter_map(|it| Some(Replica { node: renamed[it.node.index()]?, ..*it })).collect(),
         former: shard.former.iter().filter_map(|address| ids.get(address).copied()).collect(),
+        returning: affinity::returning(site, shard),
+        next_owner: shard.next_owner().and_then(|owner| seat(site, &renamed, owner)),
         goal_owner: shard.goal.as_ref().and_then(|goal| renamed[goal.owner.node.index()]),
         goal_replicas: shard.goal.iter().flat_map(|goal| &goal.copies).filter_map(|it| renamed[it.index()]).collect(),
     };
@@ -113,8 +115,13 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
         let copies = set.into_iter().map(|node| held.replica_on(node)).collect();
         shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
     }
-    if grown || moving || site.is_uneven || !site.draining.is_empty() || loads.is_lopsided() {
+    // A lone failure starts no move, since the node may be back soon. Nor does one that comes in the middle of others.
+    let mut planned = Loads::new(site);
+    shards.iter().for_each(|(shard, held)| planned.add(held.next_owner.unwrap_or(shard.owner), shard.range));
+    if grown || site.is_uneven || !site.draining.is_empty() || planned.is_lopsided() {
         shards = set_goals(shards, site, &ring, loads);
+    } else {
+        keep_goals(&mut shards, &ring);
     }
     shards.into_iter().map(|(shard, _)| tidy_former(shard, site.members)).collect()
 }
@@ -140,19 +147,20 @@ pub(crate) fn can_switch(topology: &Topology) -> bool {
         && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
 }
 
-/// How far the shards that are to change owners have come.
+/// How far the shards that are to go to one node have come.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Handovers {
     /// They have every copy that they need.
     pub filled: usize,
-    /// Those of them that their next owners can read from their own disks.
+    /// Those of them that it can read from its own disk.
     pub loadable: usize,
     pub filling: usize,
 }
 
-pub(crate) fn handovers(topology: &Topology) -> Handovers {
-    let mut handovers = Handovers::default();
+pub(crate) fn handovers(topology: &Topology) -> BTreeMap<NodeId, Handovers> {
+    let mut by_node = BTreeMap::<_, Handovers>::new();
     for (shard, owner) in topology.shards.iter().filter_map(|shard| Some((shard, shard.next_owner()?))) {
+        let handovers = by_node.entry(owner.node).or_default();
         if is_filled(topology, shard) {
             handovers.filled += 1;
             handovers.loadable += usize::from(shard.replica_on(owner.node).is_some_and(|copy| copy.whole));
@@ -160,13 +168,14 @@ pub(crate) fn handovers(topology: &Topology) -> Handovers {
             handovers.filling += 1;
         }
     }
-    handovers
+    by_node
 }
 
-/// Switches every filled shard to its goal.
-pub(crate) fn switch(topology: &Topology) -> Vec<Shard> {
+/// Switches every filled shard to its goal, unless its next owner is `unready`.
+pub(crate) fn switch(topology: &Topology, unready: &BTreeSet<NodeId>) -> Vec<Shard> {
     let mut shards = topology.shards.clone();
-    for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard)) {
+    let is_awaited = |shard: &Shard| shard.next_owner().is_none_or(|owner| !unready.contains(&owner.node));
+    for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard) && is_awaited(shard)) {
         let goal = shard.goal.take().expect("only a shard that has a goal is filled");
         shard.owner = goal.owner;
         let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
@@ -191,7 +200,10 @@ fn is_filled(topology: &Topology, shard: &Shard) -> bool {
 struct Holders {
     copies: Vec<Replica>,
     former: Vec<NodeId>,
+    /// See [`Site::returning`].
+    returning: Vec<NodeId>,
     /// Where it was moving, if it was.
+    next_owner: Option<Owner>,
     goal_owner: Option<NodeId>,
     goal_replicas: Vec<NodeId>,
 }
@@ -201,9 +213,10 @@ impl Holders {
         self.copies.iter().filter(|copy| copy.whole == whole).map(|copy| copy.node).collect()
     }
 
-    /// For keeping as copies. A filling copy has every recent tick, which a former holder lacks.
+    /// For keeping as copies. A node that is back before its replacement is filled has less to fetch than that has. Otherwise a
+    /// filling copy has every recent tick, which a former holder lacks.
     fn best_first(&self) -> impl Iterator<Item = NodeId> {
-        self.with(true).into_iter().chain(self.with(false)).chain(self.former.iter().copied())
+        [self.with(true), self.returning.clone(), self.with(false), self.former.clone()].into_iter().flatten()
     }
 
     /// For becoming the owner. A former holder has the old data, which is most of it.
@@ -219,6 +232,12 @@ impl Holders {
     }
 }
 
+/// What has become of a worker, if its node is still there.
+fn seat(site: &Site, renamed: &[Option<NodeId>], owner: Owner) -> Option<Owner> {
+    let node = renamed[owner.node.index()]?;
+    Some(Owner { node, worker: owner.worker % site.members[node.index()].workers })
+}
+
 /// Keeps each owner that is still there, and gives the other shards to the least loaded of their new owners.
 fn take_over(
     old: &Topology,
@@ -229,8 +248,7 @@ fn take_over(
     loads: &mut Loads,
 ) -> Vec<Owner> {
     let mut survivor = |shard: &Shard| {
-        let node = renamed[shard.owner.node.index()].filter(|_| !unloadable.overlaps(shard.range))?;
-        let owner = Owner { node, worker: shard.owner.worker % site.members[node.index()].workers };
+        let owner = seat(site, renamed, shard.owner).filter(|_| !unloadable.overlaps(shard.range))?;
         loads.add(owner, shard.range);
         Some(owner)
     };
@@ -270,7 +288,7 @@ fn set_goals<'a>(
         held.best_first().chain(shard.copies.iter().map(|copy| copy.node)).collect::<Vec<_>>()
     };
     let preferred = |(owner, (shard, held)): (&Owner, &(Shard, &Holders))| {
-        (owner.node, affinity::replicas(site, shard, held, owner.node))
+        (owner.node, affinity::replicas(shard, held, owner.node))
     };
     let mut sets = ring.ideal(owners.iter().zip(&split).map(preferred).collect());
     let mut uses = BTreeMap::new();
@@ -278,13 +296,28 @@ fn set_goals<'a>(
         stand_ins::amend_replicas(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);
     }
     for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
-        let lacking: Vec<_> = copies.iter().copied().filter(|node| shard.replica_on(*node).is_none()).collect();
-        if owner != shard.owner || !lacking.is_empty() || copies.len() != shard.copies.len() {
-            shard.copies.extend(lacking.into_iter().map(|node| held.replica_on(node)));
-            shard.goal = Some(Goal { owner, copies });
-        }
+        aim(shard, held, Goal { owner, copies });
     }
     split
+}
+
+/// Lets the moves that have begun go on, without the nodes that are gone.
+fn keep_goals(shards: &mut [(Shard, &Holders)], ring: &Ring) {
+    for (shard, held) in shards.iter_mut().filter(|(_, held)| held.goal_owner.is_some()) {
+        let owner = held.next_owner.unwrap_or(shard.owner);
+        let holders = held.goal_replicas.iter().copied().chain(shard.copies.iter().map(|copy| copy.node));
+        let copies = ring.apart(owner.node, holders, ring.copies_now());
+        aim(shard, held, Goal { owner, copies });
+    }
+}
+
+/// Gives `shard` the `goal` and the copies that it needs, unless it is there already.
+fn aim(shard: &mut Shard, held: &Holders, goal: Goal) {
+    let lacking = Vec::from_iter(goal.copies.iter().copied().filter(|node| shard.replica_on(*node).is_none()));
+    if goal.owner != shard.owner || !lacking.is_empty() || goal.copies.len() != shard.copies.len() {
+        shard.copies.extend(lacking.into_iter().map(|node| held.replica_on(node)));
+        shard.goal = Some(goal);
+    }
 }
 
 fn tidy_former(mut shard: Shard, members: &[Member]) -> Shard {

@@ -62,7 +62,7 @@ fn settle(old: &Topology, members: Vec<Member>) -> Topology {
 
 fn finish(mut topology: Topology) -> Topology {
     topology.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    topology.shards = switch(&topology);
+    topology.shards = switch(&topology, &BTreeSet::new());
     topology.shards.iter_mut().for_each(|shard| shard.former.clear());
     topology
 }
@@ -178,6 +178,16 @@ fn a_neighbours_restart_does_not_undo_a_move_that_is_under_way() {
 }
 
 #[test]
+fn a_failure_in_the_middle_of_a_move_starts_no_other() {
+    let (moving, _) = restart(&topology(members(0..20, 1, 4), 3, found), 7, false);
+    let without = |it: &u16| *it != 8;
+    let after = topology(members((0..20).filter(without), 1, 4), 3, |site| repair(&moving, site, &Default::default()));
+    let next_owners = |it: &Topology| Vec::from_iter(it.shards.iter().map(|shard| Some(shard.next_owner()?.node)));
+    assert_eq!(next_owners(&after), next_owners(&moving));
+    assert!(after.is_well_formed() && after.shards_moving() > 0);
+}
+
+#[test]
 fn nodes_that_return_or_join_get_their_share_of_the_copies() {
     for (nodes, away, workers, copies) in
         [(4, 1, 1, 3), (4, 2, 1, 3), (5, 1, 1, 3), (4, 1, 4, 3), (6, 1, 1, 4), (4, 1, 1, 2)]
@@ -214,7 +224,7 @@ fn shards_switch_only_once_their_copies_are_filled_and_then_all_at_once() {
     let mut moving = topology(members(0..8, 1, 1), 3, |site| repair(&before, site, &Default::default()));
     assert!(!can_switch(&moving));
     moving.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-    let switched = switch(&moving);
+    let switched = switch(&moving, &BTreeSet::new());
     assert!(switched.iter().all(|shard| shard.goal.is_none()));
     assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() >= 8));
 }
@@ -274,7 +284,7 @@ proptest! {
             prop_assert!(goals.all(|goal| goal.copies.contains(&goal.owner.node)));
             let mut switched = next.clone();
             switched.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole = true);
-            switched.shards = switch(&switched);
+            switched.shards = switch(&switched, &BTreeSet::new());
             prop_assert!(switched.is_well_formed());
             let staying = crate::topology::machines(topology.members.iter().filter(|it| !topology.draining.contains(&it.address)));
             for (shard, switched) in next.shards.iter().zip(&switched.shards) {

@@ -46,7 +46,7 @@ impl World {
         let (late_at, behind_at) = (unrest.late_at.take(), unrest.behind_at.take());
         let is_switch = draft.cause == "shards are moving" && draft.draining == old.draining;
         if is_switch && draft.shards != old.shards && now < unrest.settled_at + ms(14_000) {
-            if late_at.is_some_and(|at| now < at + ms(5_000)) {
+            if late_at.is_some_and(|at| now < at + ms(1_000)) && now < unrest.settled_at + ms(6_000) {
                 unrest.harm = Some("shards moved while ticks were late".into());
             } else if behind_at.is_some_and(|at| at + ms(2_000) < unrest.committed_at && now < self.views_behind_until)
             {
@@ -90,12 +90,21 @@ fn overload(world: &mut World) {
 }
 
 #[test]
-fn nodes_join_together_once_ticks_have_been_on_time_for_ten_seconds() {
+fn a_node_joins_once_ticks_have_been_on_time_for_two_seconds() {
     assert_holds_unless(Bug::PlansAmongLateTicks, |bug| {
         let mut world = with_spares(bug);
         overload(&mut world);
         (0..8).for_each(|host| world.machine(host).work = ms(50));
-        world.join_within(5..8, 9..13)
+        world.join_within(5..6, 2..5)
+    });
+}
+
+#[test]
+fn nodes_join_together_after_six_seconds_of_ticks_that_stay_late() {
+    assert_holds_unless(Bug::PlansAmongLateTicks, |bug| {
+        let mut world = with_spares(bug);
+        overload(&mut world);
+        world.join_within(5..8, 6..8)
     });
 }
 

@@ -84,6 +84,10 @@ enum Bug {
     NoHearsay,
     /// A node says that it has read the shards that are coming to it, as soon as its disk has them.
     ColdSwitch,
+    /// A node says that it has read its shards only once all other nodes have read theirs.
+    OneSwitchForAll,
+    /// A node that returns does not say which snapshots it has.
+    UnmentionedSnapshots,
 }
 
 /// The cluster to simulate.
@@ -362,7 +366,7 @@ impl World {
                 let jitter = self.up_to(ms(2));
                 self.after_on(BEAT + jitter, host, Local::Beat);
                 self.measure(host)?;
-                if self.work(host).generation().is_none() {
+                if self.work(host).generation().is_none() && !self.has(Bug::UnmentionedSnapshots) {
                     self.tell(host, membership::Event::Held(self.hosts[host].disk.key_hashes_with_bases()))?;
                 }
                 self.tell(host, membership::Event::Beat)?;
@@ -437,7 +441,7 @@ impl World {
         };
         let term = *term;
         match self.bug {
-            Some(Bug::PlansAmongLateTicks) => coordinator.pretend_to_have_waited(ms(20_000)),
+            Some(Bug::PlansAmongLateTicks) => coordinator.pretend_to_have_waited(ms(10_000)),
             Some(Bug::PlansDuringCheckpoints) => coordinator.pretend_to_have_waited(ms(40_000)),
             Some(Bug::EndlessWait) => coordinator.pretend_to_have_waited(ms(0)),
             _ => {}

@@ -128,6 +128,7 @@ impl World {
             topology: Some((topology.clone(), me)),
             held: key_hashes(topology.shards.iter().filter(|shard| shard.replica_on(me).is_some())),
             loaded: if missed_nothing { last.loaded.intersection(&owned) } else { HashRanges::empty() },
+            preloaded_at: last.preloaded_at,
             opened_in: topology.generation,
             opened: topology.start,
             committed: topology.start,
@@ -265,7 +266,6 @@ impl World {
         let checkpoints = self.log.ledger.checkpoints;
         let is_saving = open.time.0 < checkpoints.target.0 + self.checkpoint_takes.as_millis() as u64;
         vote.checkpoint.done = is_saving.then_some(checkpoints.saved);
-        vote.checkpoint.loaded_shards = self.preload(host, topology);
         vote.are_views_behind = self.now < self.views_behind_until && !self.has(Bug::HiddenViewLag);
         vote.updates *= u64::from(self.clients_in < u32::MAX);
         vote.checkpoint.wanted_after = self.wants_checkpoints.then_some(self.log.ledger.checkpoints.saved);
@@ -273,16 +273,25 @@ impl World {
     }
 
     /// Begins to read the shards that are coming to `host`, and that it has whole. Says how many it has read.
-    fn preload(&mut self, host: HostId, topology: &Topology) -> u32 {
+    pub(super) fn preload(&mut self, host: HostId) -> (Generation, u32) {
         let (now, takes, is_cold) = (self.now, self.preloading_takes, self.has(Bug::ColdSwitch));
-        let me = topology.node_at(&self.hosts[host].address).expect("only members vote");
+        let Some((topology, me)) = self.work(host).topology.clone() else { return Default::default() };
         let read_at = &mut self.work(host).preloaded_at;
-        for shard in topology.shards.iter().filter(|shard| shard.next_owner().is_some_and(|owner| owner.node == me)) {
+        let is_coming = |shard: &Shard| shard.next_owner().is_some_and(|owner| owner.node == me);
+        read_at.retain(|range, _| topology.shards_in(*range).iter().all(|it| it.range == *range && is_coming(it)));
+        for shard in topology.shards.iter().filter(|shard| is_coming(shard)) {
             if shard.replica_on(me).is_some_and(|copy| copy.whole) && !read_at.contains_key(&shard.range) {
                 read_at.insert(shard.range, read_at.values().copied().fold(now, Duration::max) + takes);
             }
         }
-        read_at.values().filter(|at| **at <= now || is_cold).count() as u32
+        let loaded = read_at.values().filter(|at| **at <= now || is_cold).count();
+        let is_unread = |shard: &Shard| {
+            let next = shard.next_owner().map(|owner| &self.hosts[host_at(&topology.member(owner.node).address)]);
+            let next = next.and_then(|host| host.process.as_ref());
+            next.is_some_and(|it| it.work.preloaded_at.get(&shard.range).is_none_or(|at| *at > now))
+        };
+        let is_silent = self.has(Bug::OneSwitchForAll) && topology.shards.iter().any(is_unread);
+        (topology.generation, if is_silent { 0 } else { loaded as u32 })
     }
 
     /// Pulls snapshots of some filling copies from their owners.

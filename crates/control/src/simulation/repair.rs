@@ -182,3 +182,50 @@ fn shards_move_back_while_nodes_restart_in_turn() {
     }
     assert!(switches.len() >= 3, "no shard moved back after most restarts: {switches:?}");
 }
+
+/// No node is ready for its shards before the next has gone. Never may more than two be without theirs.
+fn wave_of_restarts(bug: Option<Bug>, work: Duration) -> Checked {
+    let mut world = cluster(0, 0);
+    (world.bug, world.wants_checkpoints) = (bug, true);
+    (world.preloading_takes, world.checkpoint_takes, world.machine(0).work) = (ms(400), ms(1500), work);
+    (0..8).for_each(|turn| world.plan_restart(9 * turn as u64, 3 + turn));
+    for _ in 0..720 {
+        world.run_for(ms(100))?;
+        let topology = world.topology();
+        let handovers = crate::placement::handovers(topology);
+        let waiting: usize = handovers.values().map(|it| it.filled + it.filling).sum();
+        if waiting > 2 * topology.shards.len() / NODES {
+            return Err(format!("{waiting} shards wait for {} nodes at {:?}", handovers.len(), world.now));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn in_a_wave_of_restarts_no_node_waits_for_those_that_came_back_after_it() {
+    assert_holds_unless(Bug::OneSwitchForAll, |bug| wave_of_restarts(bug, ms(0)));
+}
+
+/// See `journal/bugs/bug-new-shards-wait-while-every-restart-meets-a-repair.md`.
+#[test]
+#[should_panic(expected = "shards wait for")]
+fn in_a_wave_of_restarts_shards_move_back_though_ticks_are_always_late() {
+    for work_ms in [600, 900, 1200] {
+        wave_of_restarts(None, ms(work_ms)).unwrap();
+    }
+}
+
+#[test]
+fn the_replacements_of_a_node_that_is_soon_back_stop_filling() {
+    assert_holds_unless(Bug::UnmentionedSnapshots, |bug| {
+        let mut world = cluster(0, 0);
+        (world.bug, world.fetching_takes) = (bug, ms(5000));
+        world.plan_restart(0, 5);
+        world.run_for(ms(3001))?;
+        world.time_until(|world| world.is_member(5));
+        let topology = world.topology();
+        let filling = topology.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| !copy.whole);
+        let others = filling.filter(|copy| topology.member(copy.node).address != world.hosts[5].address).count();
+        if others == 0 { Ok(()) } else { Err(format!("{others} copies are filled on other nodes")) }
+    });
+}

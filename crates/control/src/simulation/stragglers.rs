@@ -94,6 +94,7 @@ impl World {
             sync_ms: (machine.sync_took.max(syncing_for) / served).as_millis() as u32,
             memory: machine.memory,
             refuses_replicas,
+            loaded_shards: self.preload(host),
             ..Measurements::default()
         };
         let figures = self.with_sizes(host, figures);

@@ -69,7 +69,7 @@ fn each_planted_bug_is_caught() {
     ];
     for (bug, symptom) in symptoms {
         let (seed, broken) =
-            first_failure(0..1000, Some(bug), symptom).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+            first_failure(0..5000, Some(bug), symptom).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
         println!("{bug:?}: seed {seed} {broken}");
     }
 }

@@ -17,6 +17,7 @@ use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_
 use trace::{Chunk, Compaction};
 
 use super::schedule::{self, Disks, OwnedShard};
+use super::spread::keep_pace;
 use super::supply::pages;
 use super::{NetSize, NoRoom, Replication};
 use crate::core::{LocalTopology, blocking};
@@ -110,8 +111,13 @@ pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology,
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
         let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
         let bases = schedule::choose_bases(&shards, disks(core, local_topology));
+        let bytes = |it: &OwnedShard| {
+            let copies = local_topology.topology.shard_at(it.range.first).copies.len() as u64;
+            copies * if bases.contains(&it.range) { it.size.base_bytes } else { it.size.increment_bytes }
+        };
         {
             let keeping = &mut *core.keeping.lock();
+            keeping.spread.expect(worker, shards.iter().map(bytes).sum());
             keeping.saved_live_bytes.insert(worker, schedule::live_bytes(&shards));
             keeping.churn.note_live(keeping.saved_live_bytes.values().sum());
         }
@@ -131,6 +137,7 @@ async fn save_if_lacking(core: Arc<Replication>, shard: Shard, checkpoints: Chec
         tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
         core.keeping.lock().refusal.note(Instant::now(), range, &error);
     }
+    core.keeping.lock().has_written.notify_waiters();
 }
 
 fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> Vec<&Shard> {
@@ -138,7 +145,7 @@ fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> V
     topology.shards.iter().filter(|shard| shard.owner == owner).collect()
 }
 
-fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
+pub(super) fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
     let pressure = core.progress.borrow().pressure;
     match Disks::of(pressure, core.disk_usage().is_short(), local_topology.topology.copies, core.workers.count()) {
         Disks::Ample if core.keeping.lock().outrun_at.is_some_and(|at| at.elapsed() < OUTRUN_PERIOD) => Disks::Outrun,
@@ -226,8 +233,11 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
     while !saving.pager.is_done() {
         give_way_to_entry(core).await;
         core.give_way_to_ticks().await;
-        let core = core.clone();
-        saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
+        let owner = core.clone();
+        let step = move || turns::in_turn(&owner.memory, || saving.steps(&owner)).map(|bytes| (saving, bytes));
+        let written_bytes;
+        (saving, written_bytes) = blocking(step).await?;
+        keep_pace(core, written_bytes).await;
     }
     let owner = core.clone();
     let turn = core.control.turn_to_sync().await;
@@ -308,22 +318,22 @@ struct Saving {
 }
 
 impl Saving {
-    /// Writes the next few megabytes, or the next hundred small batches.
-    fn step(&mut self, core: &Replication) -> Result<()> {
-        const STEP_BYTES: u64 = 400 << 10;
+    /// Writes the next few megabytes, and says how much. Most spines are small, and not worth a change of threads each.
+    fn steps(&mut self, core: &Replication) -> Result<u64> {
         let mut written_bytes = 0;
-        while written_bytes < STEP_BYTES && !self.pager.is_done() {
+        loop {
             let pages = self.pager.step();
             let bytes = pages.iter().map(size_bytes).sum();
             if let Some(last) = pages.last().filter(|page| !page.chunks.is_empty()) {
                 super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
                 self.net_size.add(core, self.is_base, bytes)?;
             }
-            // Where all has cancelled, much may have been read for nothing.
-            written_bytes += if pages.is_empty() { STEP_BYTES } else { bytes.max(STEP_BYTES / 100) };
             pages.into_iter().try_for_each(|page| self.write_page(core, page))?;
+            written_bytes += bytes;
+            if bytes == 0 || written_bytes >= host::scaled(PAGE_BYTES as u64) {
+                return Ok(written_bytes);
+            }
         }
-        Ok(())
     }
 
     fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {

@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 use control::{CheckpointVote, Checkpoints, Headroom, NodeId, Shard};
 use futures::{StreamExt, stream};
 use repr::{Generation, HashRanges, Time};
+use tokio::sync::Notify;
 
 use super::Replication;
 use super::churn::Churn;
 use super::mirror::{self, Wanted};
 use super::refusal::Refusal;
+use super::spread::{self, Moment, Spread};
 use super::unsent::UnsentSections;
 use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_replicas, schedule, unstored, wholeness};
 use crate::core::{LocalTopology, Progress, blocking};
@@ -41,8 +43,10 @@ pub struct Keeping {
     pub(super) written: Time,
     /// When it entered its generation.
     pub(super) entered: Instant,
-    /// When it last turned to a new target, and how much it had logged by then.
-    last_target: (Instant, u64),
+    /// Of the last target that it has turned to.
+    pub(super) spread: Spread,
+    /// Told whenever it has written one of its own shards' snapshots, or given up on them.
+    pub(super) has_written: Arc<Notify>,
     /// When its disk last had no room for views.
     crowded_at: Option<Instant>,
     /// Its own shards whose chains some replica can't join, since it has a later base by another owner.
@@ -66,7 +70,8 @@ impl Default for Keeping {
             vote: CheckpointVote::default(),
             written: Time::MIN,
             entered: Instant::now(),
-            last_target: (Instant::now(), 0),
+            spread: Spread::new(Moment { at: Instant::now(), logged_bytes: 0 }),
+            has_written: Arc::default(),
             crowded_at: None,
             needing_bases: HashRanges::empty(),
             level_with_owner: HashRanges::empty(),
@@ -83,7 +88,7 @@ impl Keeping {
     /// Shards may have changed owners, so a checkpoint that is under way is gone through again. What is done or begun is kept.
     pub fn enter(&mut self, generation: Generation, checkpoints: Checkpoints) {
         self.generation = generation;
-        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, loaded_shards: 0, ..self.vote };
+        self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
         self.written = checkpoints.saved;
         self.entered = Instant::now();
         self.level_with_owner = HashRanges::empty();
@@ -98,13 +103,6 @@ impl Keeping {
         if self.generation == generation {
             note(self);
         }
-    }
-
-    /// Says whether that is news.
-    pub(super) fn note_loaded(&mut self, generation: Generation, shards: u32) -> bool {
-        let before = self.vote.loaded_shards;
-        self.note_progress(generation, |it| it.vote.loaded_shards = shards);
-        self.vote.loaded_shards != before
     }
 
     /// Has the next checkpoints leave the views out.
@@ -175,7 +173,7 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
         let (local_topology, Progress { checkpoints, .. }) = committing(core, generation, is_new).await;
         let began = Instant::now();
-        core.keeping.lock().last_target = (began, core.store.logged_bytes());
+        core.keeping.lock().spread.turn_to(checkpoints, spread::now(core));
         promote(core, checkpoints.saved).await;
         let write = async {
             // A reader that began just before the target has its hold in the next tick's votes.
@@ -183,6 +181,7 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
             committing(core, generation, |it| it.committed > checkpoints.target).await;
             checkpoint::save_owned(core, &local_topology, checkpoints).await;
             core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
+            core.keeping.lock().has_written.notify_waiters();
         };
         let mirrored = in_order_of_writing(&local_topology, mirrored(&local_topology));
         let copy = |shard: Shard| {
@@ -202,12 +201,13 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         let (local_topology, progress) =
             committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
         core.keeping.lock().unsent = UnsentSections::default();
-        promote(core, progress.checkpoints.saved).await;
+        let replaced = super::replace(core, progress.checkpoints.saved).await;
+        // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
+        _ = report_replicas(core, &local_topology, progress.committed, progress.checkpoints.saved);
+        blocking(move || drop(replaced)).await;
         if progress.pressure.deletes == Headroom::AFTER_CHECKPOINT {
             core.control.nudge();
         }
-        // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
-        _ = report_replicas(core, &local_topology, progress.committed, progress.checkpoints.saved);
     }
 }
 
@@ -272,7 +272,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
 
     let usage = core.store.usage()?;
     let is_crowded = core.keeping.lock().review_crowding(usage);
-    let (since, logged_before) = core.keeping.lock().last_target;
+    let Moment { at: since, logged_bytes: logged_before } = core.keeping.lock().spread.began;
     if checkpoints.is_under_way() || since.elapsed() < PERIOD {
         return Ok(());
     }

@@ -15,13 +15,15 @@ use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use store::{Snapshot, SnapshotId};
 
+use super::spread::keep_pace;
 use super::supply::TIMEOUT;
 use super::{NetSize, NoRoom, Replication, end_of};
 use crate::core::{LocalTopology, blocking};
 
 const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
-/// How often an owner looks whether a snapshot is written, and says that it is still at it.
+/// How often a source looks whether its disk has entered a generation.
 const POLL: Duration = Duration::from_millis(10);
+/// How often an owner says that it is still writing a snapshot.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// A disk that takes longer to enter its first generation has probably been refused.
 const MAX_ENTRY_WAIT: Duration = Duration::from_secs(1);
@@ -165,9 +167,21 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
                 if base > end_of(&chain) { Vec::new() } else { chain }
             }
             Wanted::Pending(target) => {
+                let has_written = core.keeping.lock().has_written.clone();
                 let mut last_word = Instant::now();
-                while !is_written_or_given_up(&core, generation, range, target)? {
-                    tokio::time::sleep(POLL).await;
+                loop {
+                    let news = has_written.notified();
+                    let mut progress = core.progress.clone();
+                    progress.mark_unchanged();
+                    if is_written_or_given_up(&core, generation, range, target)? {
+                        break;
+                    }
+                    tokio::select! {
+                        biased;
+                        () = news => {}
+                        Ok(()) = progress.changed() => {}
+                        () = tokio::time::sleep(KEEP_ALIVE) => {}
+                    }
                     if last_word.elapsed() >= KEEP_ALIVE {
                         last_word = Instant::now();
                         yield (Item::Waiting, Bytes::new());
@@ -191,6 +205,9 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
                 };
                 let section = section.map_err(|error| error.to_string())?;
                 pace(&core, range, wanted, section.len()).await;
+                if let Wanted::Pending(_) = wanted {
+                    keep_pace(&core, section.len() as u64).await;
+                }
                 yield (Item::Section { is_base, has_views }, section);
             }
             yield (Item::End, Bytes::new());

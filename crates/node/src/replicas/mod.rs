@@ -6,6 +6,7 @@
 //! | Module | Does |
 //! | --- | --- |
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
+//! | `spread` | that work is spread evenly over time, unless something waits for it |
 //! | `lasting` | a snapshot that is being written or copied outlasts its generation |
 //! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
 //! | `undo` | the disk keeps room for the rollbacks of staged writes |
@@ -38,6 +39,7 @@ mod refusal;
 mod replication;
 mod restore;
 mod schedule;
+mod spread;
 mod supply;
 mod tails;
 mod throttle;

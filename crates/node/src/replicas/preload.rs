@@ -4,7 +4,7 @@
 //! so nothing in it can be stale. It follows the chains as checkpoints extend and replace them. It takes only memory that the
 //! shards would take anyway, and is dropped as soon as that is short. What it lacks is read after the switch.
 //!
-//! Votes say how many shards are *loaded*: read once, as far as there was room. They stay so whatever comes later, or a
+//! The coordinator is told how many shards are *loaded*: read once, as far as there was room. They stay so whatever comes later, or a
 //! checkpoint that each switch needs would undo what it waits for.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,9 +137,7 @@ impl Loader {
                 self.loaded.insert(*range);
             }
             let count = coming.iter().filter(|(range, ..)| self.loaded.covers(*range)).count();
-            if core.keeping.lock().note_loaded(topology.generation, count as u32) {
-                core.control.nudge();
-            }
+            core.control.set_loaded_shards(topology.generation, count as u32);
         }
         !coming.is_empty()
     }

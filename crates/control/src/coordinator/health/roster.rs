@@ -25,7 +25,7 @@ use crate::{Backoff, Delay, Measurements, Member, Shed, Topology};
 
 /// A ban is a multiple of this, by its offence.
 const BANS: Backoff = Backoff { min: MIN_SILENCE, max: MIN_SILENCE.saturating_mul(64), forgiveness: GOOD_STANDING };
-/// A node that is shed returns once it has been well for this long. The least outlasts a [`crate::clock::CALM`], and the most
+/// A node that is shed returns once it has been well for this long. The least spans the gaps in a spell of trouble, and the most
 /// lets a trouble that shows only under load cost a few seconds in every quarter of an hour.
 const PROBATION: Backoff = Backoff { min: beats(120), max: beats(120 << 6), forgiveness: beats(6000) };
 
