@@ -31,16 +31,17 @@ For the third, background rounds go ahead of a tick only while they have had les
 
 ## Measured
 
-One node of four workers on eight quiet cores, for 12 s, in optimized builds with debug assertions. One run each.
+One node of four workers on eight quiet cores, for 12 s, in optimized builds with debug assertions. The runs beside the heavy view were in turn.
 
 | The alerts' delay | Median | Longest | The heavy view's lag at the end |
 | --- | --- | --- | --- |
 | Before, alone | 0.03 s | 0.16 s | |
-| Before, beside the heavy view | 0.39 s | 7.45 s | 1.8 s |
+| Before, beside the heavy view | 0.39, 1.86, 2.18 s | 7.5, over 13.7, over 13.9 s | 1.8, 1.1, 0.8 s |
 | After, alone | 0.10 s | 0.28 s | |
-| After, beside the heavy view | 0.27 s | 0.82 s | 5.1 s |
+| After, beside the heavy view | 0.27, 0.48, 0.40 s | 0.82, **1.79**, 0.86 s | 5.1, 7.4, 5.5 s |
 
-The later build has the exchange by node too. We did not find why the alerts alone were slower in it.
+The later build has the exchange by node too, and in its last two runs the ticks on a beat. We did not find why the alerts alone were slower in it,
+or why one run missed the aim of a second. The machine and its disk were busy with other work.
 
 We did not measure the three changes apart.
 
