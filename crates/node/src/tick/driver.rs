@@ -1,6 +1,6 @@
 //! Decides what a node does in each tick. It has no I/O, clocks or threads: events go in, and actions come out.
 //!
-//! Workers run one round at a time, so a tick is sealed only once they have the tables of the one before. A node that is
+//! Workers run one round at a time, so a tick is sealed only once they are done with the one before. A node that is
 //! late thus takes all that has gathered in one pass. With a backlog that gains nothing, and the workers sort ahead instead.
 //!
 //! The node votes on a tick only once every worker is done with it and its record is synced, and votes in the order of
@@ -256,7 +256,7 @@ impl Driver {
     /// Seals the next tick, if its time has come.
     fn ask_for_input(&mut self, was_put_off: bool) {
         let Some(run) = &mut self.run else { return };
-        let is_due = run.has_backlog || run.open.back().is_none_or(|last| last.workers_with_tables == self.workers);
+        let is_due = run.has_backlog || run.open.back().is_none_or(|last| last.workers_done == self.workers);
         let Some((mut tick, attachment)) = run.unsealed.pop_front_if(|_| is_due) else { return };
         if was_put_off && host::is_planted(host::Bug::ForgottenBroadcasts) {
             tick.broadcasts.clear();
