@@ -44,10 +44,10 @@ pub enum Bug {
     TrustedCut,
     /// A tick counts as saved, though the store entered another generation while it was being written.
     OvertakenAppend,
-    /// Records that are to share a sync get none.
-    UnsyncedGroup,
-    /// A tick whose sealing was put off loses its broadcasts.
-    ForgottenBroadcasts,
+    /// Of the records that share a sync, only the first has its rows.
+    HollowGroup,
+    /// A tick whose sealing was put off answers more input than its workers are given.
+    DroppedLateInput,
     /// A coordinator gives lookups their time as if it were the only voter.
     UnconfirmedLookup,
     /// A voter confirms a coordinator, whoever it has voted for since.

@@ -147,13 +147,13 @@ mod planted {
     }
 
     #[test]
-    fn a_tick_that_is_voted_on_without_its_share_of_a_sync_is_caught() {
-        is_caught("UnsyncedGroup");
+    fn a_record_that_loses_its_rows_by_sharing_a_sync_is_caught() {
+        is_caught("HollowGroup");
     }
 
     #[test]
-    fn a_late_node_that_forgets_a_ticks_broadcasts_is_caught() {
-        is_caught("ForgottenBroadcasts");
+    fn a_late_node_that_drops_some_of_what_has_gathered_is_caught() {
+        is_caught("DroppedLateInput");
     }
 
     #[test]

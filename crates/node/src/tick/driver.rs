@@ -258,9 +258,6 @@ impl Driver {
         let Some(run) = &mut self.run else { return };
         let is_due = run.has_backlog || run.open.back().is_none_or(|last| last.workers_done == self.workers);
         let Some((mut tick, attachment)) = run.unsealed.pop_front_if(|_| is_due) else { return };
-        if was_put_off && host::is_planted(host::Bug::ForgottenBroadcasts) {
-            tick.broadcasts.clear();
-        }
         // It takes what has gathered for later beats too.
         tick.is_on_beat |= run.unsealed.iter().any(|(later, _)| later.is_on_beat);
         let copies = run.local_topology.topology.copies;

@@ -25,7 +25,10 @@ pub fn start(parts: &Parts, local_topology: &LocalTopology, reports: &Reports, t
     tasks.spawn(async move {
         let mut group = Vec::new();
         while unlogged.recv_many(&mut group, control::MAX_OPEN_TICKS).await > 0 {
-            let (records, paths): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            let (mut records, paths): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            if host::is_planted(host::Bug::HollowGroup) {
+                records[1..].iter_mut().for_each(|record| record.parts.clear());
+            }
             let times = Vec::from_iter(records.iter().map(|record| record.time));
             if let Err(error) = Arc::clone(&replication).append(records).await {
                 _ = reports.send((generation, Report::Trouble(Trouble::Unfit { reason: error.to_string() })));

@@ -129,7 +129,10 @@ impl Shell {
                     workers.tracer.put_off(tick.time, Cause::Computing);
                 }
                 let quota = Quota { retracting_bytes: replication.max_retracting_tick_bytes(quota.copies), ..quota };
-                let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
+                let mut sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
+                if was_put_off && host::is_planted(host::Bug::DroppedLateInput) {
+                    sealed.inputs.truncate(1);
+                }
                 ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));
             }
