@@ -12,13 +12,12 @@ Subscribers, the exchange and checkpoints all build on the tick, so its rules co
 
 **When a tick opens.**
 
-1. On a **beat** of 250 ms (`control::STREAMING_TICK`), by the coordinator's own steady clock, whether or not earlier ticks have ended. Streamed input asks for nothing. A cluster that has long had no input rests, at every second beat.
+1. On a **beat** of 250 ms (`control::STREAMING_TICK`), by the coordinator's own steady clock, whether or not the last tick has ended. Streamed input asks for nothing. A cluster that has long had no input rests, at every second beat.
 2. At once for whoever **waits**: a statement, a broadcast, a change to the catalog, or a producer that has been shown to stop for its answers (`Control::wake`).
 3. Without a pause while there is a **backlog**.
 4. Work in the background, such as a checkpoint's next step, adds a tick only while no input flows (`Control::nudge`). Otherwise its vote goes with the next beat.
 
-**How many are open.** At most `control::MAX_OPEN_TICKS`, which is no more than four. Only the beat opens more than two. None follows a change to the catalog until that has committed.
-So a peer may be that many ticks ahead, less one, and nothing may assume two.
+**How many are open.** At most `control::MAX_OPEN_TICKS`. We allowed for four, and [two measured as well](941-what-does-a-late-node-do.md). None follows a change to the catalog until that has committed.
 
 **What is announced.** `Open` says whether its tick is the first of a beat. No member needs a clock that agrees with the coordinator's, and none is told when the next tick will come.
 
@@ -26,9 +25,9 @@ So a peer may be that many ticks ahead, less one, and nothing may assume two.
 
 **What it may put off or merge.**
 
-- It **seals** a tick, and so chooses its input, only when its workers can begin it, unless it already has enough to fill it. So a late node takes all that has gathered in one pass, and input never waits in a queue of ticks.
+- It **seals** a tick, and so chooses its input, only when its workers can begin it, unless the cluster has a backlog. So a late node takes all that has gathered in one pass, and input never waits in a queue of ticks.
   An `Open` may therefore reach the workers well after it reached the node, and a peer's frames may come before it.
-- It reads its streaming producers just before it seals a beat's tick. Between beats their bytes stay in the kernel.
+- It [reads its streaming producers](942-how-is-a-stream-read-once-a-beat.md) just before it seals a beat's tick. Between beats their bytes stay in the kernel.
 - One sync may cover several ticks' records, one vote stands for all earlier ticks, and one record of the ledger commits all that are voted.
 - Several `Commit`s may come together. Whatever follows commits, such as a subscriber's feed, may treat them as one.
 

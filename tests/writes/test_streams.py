@@ -6,9 +6,10 @@ import json
 import threading
 import time
 
-import pyarrow.flight as flight
 import pytest
 from harness import Producer, eventually, expect_status
+from harness.users import as_user, secure  # noqa: F401
+from pyarrow import flight
 
 PERIOD_S = 0.02
 # By then it has been tried, and found not to wait.
@@ -18,8 +19,8 @@ SETTLED_S = 5
 class Stream:
     """Sends a row every `PERIOD_S` whatever the answers do, and gathers those on another thread."""
 
-    def __init__(self, node, name):
-        self.producer, self.sent, self.acks, self.error = Producer(node, "t", name), 0, [], None
+    def __init__(self, node, name, options=None):
+        self.producer, self.sent, self.acks, self.error = Producer(node, "t", name, options), 0, [], None
         self.send()
         self.reader = threading.Thread(target=self.read, daemon=True)
         self.reader.start()
@@ -83,6 +84,18 @@ def test_a_streams_connection_also_serves_reads_that_see_what_was_acknowledged(s
         assert acknowledged <= stream.producer.client.do_get(ticket).read_all()["n"][0].as_py() <= stream.sent
         stream.go_on(0.2)
     stream.wait()
+
+
+def test_a_stream_over_tls_is_answered_in_full(secure):  # noqa: F811
+    stream = Stream(secure[1], "encrypted", as_user("writer"))
+    with stream.producer:
+        stream.go_on(SETTLED_S + 1)
+        stream.send(rows=20_000)
+        stream.go_on(1)
+        stream.wait()
+        stream.producer.writer.done_writing()
+        stream.reader.join()
+    assert secure[0].sql("SELECT count(*) FROM t") == [(stream.sent + 19_999,)]
 
 
 def test_a_gap_in_a_stream_is_refused_after_all_before_it_is_answered(cluster, db):
