@@ -333,17 +333,12 @@ def test_a_rewrite_that_the_log_does_not_show_is_copied_again_before_any_later_c
 @pytest.mark.parametrize(
     "change, reason",
     [
-        ("ALTER TABLE t DROP n", '"n" was dropped'),
-        ("ALTER TABLE t DROP n, ADD n numeric(4, 1); INSERT INTO t VALUES (2, 2)", '"n" was dropped'),
-        ("ALTER TABLE t RENAME n TO m; INSERT INTO t VALUES (2, 2)", "renamed"),
-        ("ALTER TABLE t ALTER n TYPE text", "type of its column"),
-        ("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (n)", "primary key"),
-        ("ALTER PUBLICATION p DROP TABLE t; DELETE FROM t; ALTER PUBLICATION p ADD TABLE t", "publication"),
+        ("ALTER PUBLICATION p DROP TABLE t", "publication"),
         ("DROP TABLE t", "was dropped"),
         ("INSERT INTO t VALUES (2, 'NaN')", "NaN"),
     ],
 )
-def test_any_other_change_stops_that_table_and_its_views(node, upstream, change, reason):
+def test_a_change_that_no_copy_can_mend_stops_that_table_and_its_views(node, upstream, change, reason):
     setup = "CREATE TABLE t (id int PRIMARY KEY, n numeric(4, 1)); CREATE TABLE other (n int); INSERT INTO t VALUES (1, 1)"
     follow(node, upstream, setup, "FOR TABLE t, other")
     node.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM shop.t")

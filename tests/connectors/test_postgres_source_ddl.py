@@ -300,7 +300,7 @@ def test_a_subscriber_sees_only_the_difference_when_a_column_is_added(source, de
 
 def test_a_view_of_a_stopped_table_is_called_failed(source):
     source.create(PLAIN).node.sql("CREATE MATERIALIZED VIEW tally AS SELECT count(*) FROM shop.t")
-    source.upstream.sql("ALTER TABLE t DROP v")
+    source.upstream.sql("DROP TABLE t")
     eventually(lambda: source.node.sql("SELECT state FROM system.views") == [("failed",)])
 
 

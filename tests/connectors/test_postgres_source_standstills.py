@@ -17,7 +17,8 @@ from harness.upstream import Upstream
 TRIPS = """CREATE TABLE t (id int PRIMARY KEY, due timestamptz, arrived bool) PARTITION BY RANGE (id);
     CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE other (n int);
     INSERT INTO t VALUES (1, '2100-01-01', false), (2, '2001-01-01', false)"""
-PARTITION = "CREATE TABLE t2 (LIKE t); ALTER TABLE t ATTACH PARTITION t2 FOR VALUES FROM (10) TO (20)"
+# The copy of a table that has been published anew waits for all open transactions.
+REPUBLISH = "ALTER PUBLICATION p DROP TABLE t; ALTER PUBLICATION p ADD TABLE t"
 OVERDUE = "SELECT id FROM shop.t WHERE NOT arrived AND due < now()"
 # A trip is billed only once it has arrived.
 BILLED_EARLY = "SELECT id FROM shop.t JOIN billed USING (id) WHERE NOT arrived"
@@ -40,14 +41,18 @@ def rows_unless_refused(node, query):
         return node.sql(query)
 
 
+def is_refused(node):
+    return rows_unless_refused(node, "SELECT now() FROM shop.t") is None
+
+
 @contextlib.contextmanager
-def snapshot_held_up(source, change=PARTITION):
+def snapshot_held_up(source, change=REPUBLISH):
     """The snapshot that `change` costs, or else a RELOAD, waits for a transaction that has nothing to do with it."""
     with ThreadPoolExecutor() as pool, source.upstream.connect(autocommit=False) as batch_job:
         batch_job.execute("INSERT INTO other VALUES (1)")
         reload = "ALTER SOURCE shop RELOAD"
         begun = pool.submit(source.upstream.sql, change) if change else pool.submit(source.node.sql, reload)
-        eventually(lambda: source.state()[0] == "snapshotting")
+        eventually(lambda: source.state()[0] == ("migrating" if change else "snapshotting") and is_refused(source.node))
         yield
     begun.result()
     eventually(lambda: rows_unless_refused(source.node, "SELECT now() FROM shop.t"))
@@ -59,12 +64,13 @@ def arrive_and_bill(source):
     source.node.sql("INSERT INTO billed VALUES (1)")
 
 
-@pytest.mark.parametrize("change", [PARTITION, None], ids=["by itself", "by RELOAD"])
+@pytest.mark.parametrize("change", [REPUBLISH, None], ids=["by itself", "by RELOAD"])
 def test_what_reads_the_clock_or_another_table_too_fails_until_the_source_has_caught_up(source, change):
     node = source.node
     node.sql(f"CREATE VIEW plain AS {OVERDUE}; CREATE MATERIALIZED VIEW stacked AS SELECT DISTINCT id FROM overdue")
-    node.sql("CREATE MATERIALIZED VIEW alone AS SELECT count(*) FROM shop.t LEFT JOIN shop.marks USING (id)")
+    node.sql("CREATE MATERIALIZED VIEW alone AS SELECT count(*) FROM shop.t" + " LEFT JOIN shop.marks USING (id)" * (not change))
     mixed = [OVERDUE, BILLED_EARLY, "SELECT id FROM shop.t WHERE id = 2 AND NOT arrived AND due < current_date"]
+    mixed += ["SELECT id FROM shop.t LEFT JOIN shop.marks USING (id) WHERE id = 2 AND NOT arrived"] * bool(change)
     mixed += [f"SELECT id FROM {view}" for view in ["overdue", "early", "plain", "stacked", "overdue WHERE id = 2"]]
     with node.connect() as prepared:
         assert [prepared.execute(query, prepare=True).fetchall() for query in mixed] == [[(2,)]] * len(mixed)
@@ -73,7 +79,7 @@ def test_what_reads_the_clock_or_another_table_too_fails_until_the_source_has_ca
             arrive_and_bill(source)
             during = now(node)
             for query in [*mixed, "DELETE FROM billed WHERE id IN (SELECT id FROM shop.t WHERE NOT arrived)"]:
-                with pytest.raises(Refused, match=r'"shop.t" can\'t be read together with (now\(\)|table "billed")'):
+                with pytest.raises(Refused, match=r'"shop.t" can\'t be read together with (now\(\)|table "(billed|shop.marks)")'):
                     prepared.execute(query, prepare=True)
             assert node.sql("SELECT * FROM alone") == node.sql("SELECT count(*) FROM shop.t WHERE NOT arrived") == [(2,)]
             assert node.sql("SELECT count(*) FROM billed WHERE now() > '2001-01-01'") == [(2,)]
@@ -83,7 +89,7 @@ def test_what_reads_the_clock_or_another_table_too_fails_until_the_source_has_ca
         node.sql(f"SELECT * FROM early AS OF {during}")
 
 
-@pytest.mark.parametrize("change", [PARTITION, "ALTER TABLE t ADD noise float8 DEFAULT random()"], ids=["same", "wider"])
+@pytest.mark.parametrize("change", [REPUBLISH, f"{REPUBLISH}; ALTER TABLE t ADD noise float8 DEFAULT random()"], ids=["same", "wider"])
 def test_a_subscriber_fails_meanwhile_and_resumes_with_the_difference(source, change):
     node, began = source.node, read(source.node, "SELECT * FROM early")[0]
     for statement in ["DELETE FROM billed", "INSERT INTO billed VALUES (2)"]:

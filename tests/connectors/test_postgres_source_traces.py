@@ -191,7 +191,7 @@ def test_an_open_attachment_hides_no_brief_one(source):
             with between_two_looks(source):
                 yield
             has_passed = "SELECT 1 FROM shop.marks WHERE note = 'detached'"
-            eventually(lambda: source.state()[0] == "snapshotting" or source.node.sql(has_passed))
+            eventually(lambda: source.state()[0] in ("snapshotting", "migrating") or source.node.sql(has_passed))
             migration.rollback()
 
         assert first_row_after_a_brief_attachment(source, unseen()) in [("attached", 1), ("detached", None)]

@@ -84,7 +84,8 @@ def test_a_column_of_one_extensions_type_does_not_take_anothers(source):
     source.create(f"{TYPES}; CREATE TABLE t (id int PRIMARY KEY, v hstore); INSERT INTO t VALUES (1, 'a=>b')")
     source.upstream.sql("ALTER TABLE t ALTER v TYPE ltree USING 'a.b'")
     source.node.sql("ALTER SOURCE shop RELOAD")
-    assert 'the type of its column "v" was changed' in source.why_stopped()
+    source.check_equal("SELECT id, v::text FROM {}")
+    assert types_of(source.node, "shop.t")[-1] == "ltree"
 
 
 @pytest.mark.parametrize(

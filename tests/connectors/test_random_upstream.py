@@ -12,6 +12,8 @@ from random_upstream import History
 
 SEEDS = range(*map(int, os.environ.get("UPSTREAM_SEEDS", "0..32").split("..")))
 AT_ONCE = 8
+# Every so many histories are run with failovers too.
+FAILING_OVER = int(os.environ.get("UPSTREAM_FAILING_OVER", 11))
 
 
 @pytest.fixture(params=[15, 18])
@@ -56,4 +58,5 @@ def test_that_holds_while_the_sources_node_fails(start_cluster, upstream):
             node.start()
         cluster.wait_ready()
 
-    run_all([History(cluster, upstream, seed, fail_over) for seed in SEEDS[::11]], 1)
+    routine = [seed for seed in SEEDS if seed % 4 == 1][:1]
+    run_all([History(cluster, upstream, seed, fail_over) for seed in sorted({*SEEDS[::FAILING_OVER], *routine})], 1)

@@ -8,6 +8,8 @@ from .cluster import eventually
 
 # It is stored apart from its row, and so is not sent again by an update that leaves it alone.
 LARGE = "(SELECT string_agg(md5(i || '{}'), '') FROM generate_series(1, 300) i)"
+# In these states no table of a source is being copied or rebuilt.
+SETTLED = ("running", "degraded")
 
 
 class Following:
@@ -31,11 +33,11 @@ class Following:
         return self.node.sql("SELECT state, error FROM system.sources WHERE name = 'shop'")[0]
 
     def catch_up(self, seconds=60):
-        """Waits until the source has passed a commit that is made now, or has stopped."""
+        """Waits until all tables have passed a commit that is made now, or the source has stopped."""
         [(mark,)] = self.upstream.sql("INSERT INTO public.marks DEFAULT VALUES RETURNING id")
         query = f"SELECT id FROM shop.marks WHERE id = {mark}"
         try:
-            eventually(lambda: self.node.sql(query) or self.state()[0] == "stopped", seconds)
+            eventually(lambda: self.node.sql(query) and self.state()[0] in SETTLED or self.state()[0] == "stopped", seconds)
         except AssertionError as error:
             raise AssertionError(f"the source has not caught up: {self.state()}") from error
 
@@ -62,6 +64,6 @@ class Following:
 
 
 def reloads(cluster, source="shop"):
-    """What the nodes have logged about the snapshots that a source has taken by itself."""
+    """What the nodes have logged about the snapshots that a source has taken by itself, of one table or of all."""
     lines = [line for node in cluster.nodes for line in node.log().splitlines()]
     return [line for line in lines if f'takes a new snapshot source="{source}"' in line]

@@ -50,6 +50,33 @@ HARMLESS = [
     "REINDEX INDEX CONCURRENTLY {t}_pkey",
     "CLUSTER {t} USING {t}_pkey",
 ]
+# The manual says that these are followed, with the views on top.
+ROUTINE = [
+    "ALTER TABLE {t} ADD c{n} {type} DEFAULT {default}",
+    "ALTER TABLE {t} ADD c{n} varchar(9) | ALTER TABLE {t} ALTER c{n} TYPE varchar(20) | ALTER TABLE {t} ALTER c{n} TYPE text",
+    "ALTER TABLE {t} ADD c{n} serial",
+    "ALTER TABLE {t} ADD c{n} {own_type} | UPDATE {t} SET c{n} = {c} | ALTER TABLE {t} DROP {c}; ALTER TABLE {t} RENAME c{n} TO {c}",
+    "ALTER TABLE {t} ALTER {c} TYPE {wider}",
+    "ALTER TABLE {t} ALTER {c} TYPE {wider}; UPDATE {t} SET {c} = {wide_value} WHERE id % 2 = 0",
+    "ALTER TABLE {t} ALTER id TYPE bigint",
+    "ALTER TABLE {t} ALTER u TYPE bigint; UPDATE {t} SET u = u + 5000000000 WHERE id % 2 = 0",
+    "ALTER TABLE {t} DROP {c}",
+    "ALTER TABLE {t} RENAME {c} TO d{n}",
+    "ALTER TABLE {t} RENAME {c} TO d{n} | ALTER TABLE {t} ADD {c} {type}",
+    "ALTER TABLE {t} RENAME {c} TO x; ALTER TABLE {t} RENAME {other} TO {c}; ALTER TABLE {t} RENAME x TO {other}",
+    "ALTER TABLE {t} RENAME TO t{n}",
+    "ALTER TABLE a RENAME TO x; ALTER TABLE b RENAME TO a; ALTER TABLE x RENAME TO b",
+    "CREATE TABLE t{n} (id int PRIMARY KEY, u int NOT NULL, v text) | ALTER PUBLICATION p ADD TABLE t{n}",
+    "CREATE TABLE r3 PARTITION OF r DEFAULT; INSERT INTO r (id, u) VALUES (25, {n}) | DROP TABLE r3",
+    "CREATE TABLE r3 (LIKE r INCLUDING ALL); INSERT INTO r3 (id, u) VALUES (25, {n}); ALTER TABLE r ATTACH PARTITION r3 DEFAULT",
+]
+# For some types, a wider one and a value that needs it.
+WIDER = {
+    "integer": ("bigint", "6000000000"),
+    "character varying(9)": ("varchar(20)", "'over nine letters'"),
+    "numeric(6,2)": ("numeric(12,2)", "1234567.89"),
+    "numeric(12,2)": ("numeric", "0.12345"),
+}
 OTHERS = [
     "ALTER TABLE {t} ADD x {type} DEFAULT {default} | ALTER TABLE {t} DROP x | ALTER TABLE {t} ADD x {type}",
     "ALTER TABLE {t} ADD c{n} {type} DEFAULT {default}",
@@ -109,11 +136,16 @@ COLUMNS = """SELECT relname, array_agg(ARRAY[attname::text, format_type(atttypid
 
 
 class Statements:
-    def __init__(self, random, connection, is_harmless):
+    def __init__(self, random, connection, is_harmless, is_routine):
         self.random, self.connection, self.is_harmless = random, connection, is_harmless
         self.types = [name for name in VALUES if not is_harmless or name not in ("pair", "preset")]
         # A history keeps to a few kinds, so that they meet each other.
         self.kinds = random.sample(HARMLESS, 8) if is_harmless else random.sample(HARMLESS, 2) + random.sample(OTHERS, 3)
+        if is_routine:
+            self.types += ["integer", "character varying(9)", "numeric(6,2)"] * 4
+            self.kinds = random.sample(HARMLESS, 1) + random.sample(ROUTINE, 5)
+        elif not is_harmless:
+            self.kinds += random.sample(ROUTINE, 2)
         self.count = 100
 
     def setup(self):
@@ -164,7 +196,9 @@ class Statements:
         t, columns = self._table()
         (c, own), new = choice(columns), choice(self.types)
         labels = self.connection.execute("SELECT quote_literal(enumlabel) FROM pg_enum ORDER BY 1").fetchall()
+        wider, wide_value = WIDER.get(own, ("text" if own.startswith("character varying") else own, "NULL"))
         words = {
+            "wider": wider, "wide_value": wide_value, "other": choice(columns)[0],
             "t": t, "c": c, "n": self.count, "own_type": own, "value": self._value(own), "type": new,
             "default": self._value(new), "label": choice(labels)[0], "flag": choice([True, False]),
             "schema": choice(["public", "aside"]), "by_index": BY_INDEX.format(t=t),

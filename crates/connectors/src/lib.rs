@@ -9,6 +9,7 @@ pub mod format;
 mod kafka;
 pub mod kinds;
 pub mod memory;
+mod migration;
 pub mod options;
 pub mod postgres;
 mod runner;

@@ -85,8 +85,8 @@ const OWED: SqlState = SqlState::DATA_EXCEPTION;
 pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
     let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
     let catalog = task.node.catalog().await?;
-    let relation =
-        catalog.current(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
+    let unreadable = || Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read");
+    let relation = catalog.current(from).ok_or_else(|| catalog.why_set_aside(from).unwrap_or_else(unreadable))?;
     let columns = Columns::of(&task.connector, relation).map_err(Failure::Stop)?;
     let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
     let sink = Identity { id: task.connector.id, created };
@@ -130,7 +130,9 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             let hint = "Once its relation can be read again, ALTER SINK ... SET (merge = true) passes over the times at which it could not.";
             return Err(error.with_hint(hint).into());
         }
-        let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate);
+        // It has the columns of the latest version, and the one at its time had other types.
+        let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && !delivery.has_read;
+        let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate) || is_of_another_shape;
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
         let is_unreadable =

@@ -17,7 +17,9 @@ use sql::{
 };
 
 use crate::kinds::{self, Checked, New};
+use crate::migration::COPY_FAILED;
 use crate::options::{Options, invalid};
+use crate::postgres;
 use crate::sink::REPLACE_OPTION;
 use crate::task::changed_to;
 use crate::writer::REJECTED_COLUMNS;
@@ -80,6 +82,7 @@ pub async fn execute(
         (ConnectorAction::Pause, _) => statement.edit(|connector| connector.is_paused = true).await,
         (ConnectorAction::Resume, _) => statement.edit(|it| (it.is_paused, it.failure) = (false, None)).await,
         (ConnectorAction::Reload, _) => statement.reload(catalog.connector(*object, name)?).await,
+        (ConnectorAction::AddTable(table), _) => statement.add_table(&catalog, &WrittenName::of(table)?).await,
     }
 }
 
@@ -140,7 +143,7 @@ impl Execution<'_> {
         let mut kept = definition.clone();
         kept.options.remove(REPLACE_OPTION);
         let of_table = self.commit_altered(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
-        let outcome = loaded(self.frontend, id).await;
+        let outcome = loaded(self.frontend, id, None).await;
         if outcome.is_err() {
             let catalog = self.frontend.node.catalog().await?;
             if let Some(source) = catalog.connector_by_id(id).filter(|source| source.failure.is_some()) {
@@ -201,6 +204,8 @@ impl Execution<'_> {
             reloads: 0,
             is_behind: false,
             standstills: Vec::new(),
+            unsettled: BTreeMap::new(),
+            table_standstills: BTreeMap::new(),
             stored_as_text: BTreeMap::new(),
             unreadable: BTreeMap::new(),
         })?;
@@ -266,12 +271,35 @@ impl Execution<'_> {
             })
         };
         self.commit(start_over).await?;
-        let mut notices = loaded(self.frontend, id).await?;
+        let mut notices = loaded(self.frontend, id, None).await?;
         if source.is_from_backup {
             notices.extend(kinds::remove(source, Ok(Options::default())).await.err().map(|left| left.in_full()));
             _ = erase_positions(&self.frontend.node, source.id, |_| true).await;
         }
         Ok(notices)
+    }
+
+    async fn add_table(&self, catalog: &Catalog, table: &WrittenName) -> Result<Vec<String>> {
+        let source = catalog.connector(self.object, self.name)?;
+        if source.system != System::Postgres {
+            return Err(Error::unsupported("ADD TABLE for a Kafka source"));
+        } else if source.is_paused {
+            let message = format!("source \"{}\" is not running", self.name);
+            return Err(Error::new(SqlState::new(b"55000"), message).with_hint("RESUME it first, or RELOAD it."));
+        }
+        // The table may come with a snapshot that is under way.
+        loaded(self.frontend, source.id, None).await?;
+        let options = Options::resolve(&source.options, catalog)?;
+        let found = postgres::source::find_table(&options, table).await.map_err(|error| options.scrub(error))?;
+        let added = std::sync::Mutex::new(None);
+        let add = |catalog: &Catalog| {
+            let (mut source, mut catalog) =
+                (Connector::clone(catalog.connector(self.object, self.name)?), catalog.clone());
+            *added.lock().map_err(Error::internal)? = Some(found(&mut catalog, &mut source)?);
+            catalog.with_connector(source)
+        };
+        self.commit(add).await?;
+        loaded(self.frontend, source.id, added.into_inner().map_err(Error::internal)?).await
     }
 
     async fn drop_secret(&self, catalog: &Catalog, cascade: bool) -> Result<Vec<String>> {
@@ -368,15 +396,22 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
 }
 
 /// Waits until a source has its snapshot, and has caught up. Fails if it stops first, or keeps failing. Gives why any of its
-/// tables has stopped.
-async fn loaded(frontend: &Frontend, id: u64) -> Result<Vec<String>> {
+/// tables has stopped. With a `table`, it also waits until that has settled, and fails if that stops.
+async fn loaded(frontend: &Frontend, id: u64, table: Option<RelationId>) -> Result<Vec<String>> {
     let (mut last_look, mut retrying) = (Instant::now(), Duration::ZERO);
     let canceled =
         |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
     loop {
         match frontend.node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
-            Some(source) if !source.is_loading && !source.is_behind => {
+            Some(source) if let Some(why) = table.and_then(|table| source.why_stopped(table)) => {
+                return Err(why.clone());
+            }
+            Some(source)
+                if !source.is_loading
+                    && !source.is_behind
+                    && table.is_none_or(|it| !source.unsettled.contains_key(&it)) =>
+            {
                 return Ok(source
                     .tables()
                     .iter()
@@ -390,7 +425,12 @@ async fn loaded(frontend: &Frontend, id: u64) -> Result<Vec<String>> {
             Some(source) if last_look.elapsed() >= STATUS_PERIOD => {
                 last_look = Instant::now();
                 let mut rows = frontend.monitor.facts().await.sources.into_iter();
-                let Some(row) = rows.find(|row| row.name == source.name && row.state == "retrying") else { continue };
+                let is_failing =
+                    table.and_then(|it| source.unsettled.get(&it)).is_some_and(|it| it.why.starts_with(COPY_FAILED));
+                let Some(row) = rows.find(|row| row.name == source.name && (is_failing || row.state == "retrying"))
+                else {
+                    continue;
+                };
                 retrying += STATUS_PERIOD;
                 if retrying >= MAX_RETRYING {
                     let message = format!("the source's snapshot keeps failing: {}", row.error.unwrap_or_default());

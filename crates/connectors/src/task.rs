@@ -46,6 +46,13 @@ pub struct Progress {
 }
 
 impl Task {
+    /// The same attempt, for work that runs beside it.
+    pub fn fork(&self) -> Self {
+        let Self { node, frontend, connector, options, .. } = self;
+        let (node, frontend, connector, options) = (node.clone(), frontend.clone(), connector.clone(), options.clone());
+        Self { node, frontend, connector, index: self.index, options, has_reported: AtomicBool::new(false) }
+    }
+
     pub fn report(&self, progress: Progress) {
         self.has_reported.store(true, Relaxed);
         self.node.tasks().update(self.connector.id, self.index, |report| report.status.error = None);

@@ -59,7 +59,7 @@ pub use tasks::{TaskReport, TaskStatus, Tasks};
 pub use write::{
     Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, SentHash, Signs, StagedWrite,
 };
-pub use write::{Burst, POSITION_SUFFIX, PRODUCER_STOP, Position, PositionWriter};
+pub use write::{Burst, POSITION_SUFFIX, PRODUCER_STOP, Position, PositionClaim, PositionWriter};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};

@@ -60,7 +60,7 @@ async fn sweep(node: &Node, table: &Arc<Relation>) -> Result<Duration> {
     // Its columns' types can change without a new version, as when an enum gets a label.
     let Some(table) = start.catalog().by_id(table.id) else { return Ok(Duration::ZERO) };
     // The upstream may have put off the expiry of a row that stands still here.
-    if start.catalog().source_of(table.lineage).is_some_and(|source| source.is_behind) {
+    if start.catalog().source_of(table.lineage).is_some_and(|source| source.stands_still(table.lineage)) {
         return Ok(Duration::ZERO);
     }
     let Some(scan) = table.expired_by(start.time())? else { return Ok(Duration::ZERO) };

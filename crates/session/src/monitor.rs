@@ -81,7 +81,7 @@ impl Monitor {
         let mut lines = Vec::from_iter(failed.chain(set_aside));
         for object in [Source, Sink] {
             for ConnectorRow { name, state, error, .. } in ConnectorRow::all(object, &catalog, &status.nodes) {
-                if !["starting", "snapshotting", "running"].contains(&state) {
+                if !["starting", "snapshotting", "migrating", "running"].contains(&state) {
                     let why = error.map(|error| format!(": {error}")).unwrap_or_default();
                     lines.push(format!("The {} {name} is {state}{why}", object.noun()));
                 }

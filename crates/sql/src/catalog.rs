@@ -16,6 +16,7 @@ mod drop;
 mod entries;
 mod expiry;
 mod explain;
+mod following;
 mod foreign_key;
 mod former_names;
 mod labels;
@@ -51,7 +52,7 @@ use dataflow::Plan;
 use repr::{RelationId, Version};
 
 pub use carry::Carrier;
-pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
+pub use connectors::{Connector, OptionValue, Role, System, Unreadable, Unsettled, is_sensitive_option};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
@@ -133,6 +134,8 @@ pub struct Catalog {
     staged_table: Option<RelationId>,
     /// While a switch makes its change: the id of each view and index that was staged for that, by its lineage.
     staged_views: Arc<BTreeMap<RelationId, RelationId>>,
+    /// While a source's table [follows](Self::follow) its upstream.
+    following: Option<following::Lacks>,
 }
 
 impl Default for Catalog {
@@ -169,6 +172,7 @@ impl Catalog {
             pin: None,
             staged_table: None,
             staged_views: Arc::default(),
+            following: None,
         }
     }
 }

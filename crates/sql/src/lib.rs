@@ -43,7 +43,7 @@ pub use catalog::{
 };
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence, StagedPart, Unenforced};
 pub use catalog::{ColumnNames, Naming, other_names_at};
-pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
+pub use catalog::{Connector, OptionValue, Role, System, Unreadable, Unsettled, is_sensitive_option};
 pub use catalog::{ERASE_ENTRY, SealingKey, SealingKeys};
 pub use catalog::{Listed, OUTBOX_PREFIX, Reference, Spelling, TEMPORARY, is_temporary};
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_storable_times};

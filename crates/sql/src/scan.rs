@@ -375,7 +375,8 @@ impl Scan {
                     format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"),
                 )
             };
-            columns[position].id = version.counterpart(&self.relation, position).ok_or_else(lost)?;
+            let widened = || catalog.widened_counterpart(version, &self.relation, position);
+            columns[position].id = version.counterpart(&self.relation, position).or_else(widened).ok_or_else(lost)?;
         }
         let mut new = version.scalar_columns();
         // An enum keeps the labels by which the expressions' constants were ranked.
@@ -384,6 +385,9 @@ impl Scan {
         }
         let moved = |scalar: &Scalar| {
             scalar.rewrite(&|part| match columns.get(part.as_column()?.id) {
+                Some(column) if column.data_type.is_numeric() => {
+                    Some(build::cast(new[column.id].scalar(), &column.data_type))
+                }
                 Some(column) => Some(new[column.id].scalar()),
                 None => Some(Column::at(new.len(), &SqlType::Int64).scalar()),
             })

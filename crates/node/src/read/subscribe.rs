@@ -217,16 +217,12 @@ impl Subscription {
                 let merges = self.route.merges();
                 let news = hold.while_prompt(self.route.follower.news(position, merges)).await?;
                 let through = news.span.through;
-                // This node's catalog is at least as new as any time that it shows.
-                let (catalog, committed) = {
-                    let progress = self.serving.core.progress.borrow();
-                    (progress.catalog.clone(), progress.committed)
-                };
+                let out_of_step = self.serving.ticks_out_of_step(&self.named, (position, through));
+                let (passed_over, catalog, committed) = hold.during(out_of_step).await?;
                 if catalog.version_at(through) > self.alike_in.newest {
                     Err(query_changed())?;
                 }
                 let retired = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
-                let passed_over = catalog.ticks_out_of_step(&self.named, position, through, committed)?;
                 // No time is given from its start on, until its end comes with the difference.
                 let leap = [passed_over, retired.map(|time| time..time)].into_iter().flatten().min_by_key(|it| it.start);
                 let switch = leap.as_ref().map(|leap| leap.start);

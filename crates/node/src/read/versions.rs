@@ -3,13 +3,16 @@
 //! The subscriber is given the old version's changes before the time of the switch, at that time whatever makes its rows
 //! those of the new version, and then the new version's changes.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::StreamExt;
 use repr::Time;
 use sql::{Catalog, Error, Relation, Result, Scan, SignedStream, SqlState};
+use tokio::time::{Instant, timeout_at};
 
 use super::Serving;
 use super::consolidate::consolidate;
@@ -21,7 +24,38 @@ pub fn retired_at(catalog: &Catalog, relation: &Relation) -> Option<Time> {
     catalog.retirement(relation.id)?.time
 }
 
+/// A subscriber hears nothing while it waits for a source's table, and a sink that is silent for longer is called stalled.
+const MAX_WAIT_FOR_TABLE: Duration = Duration::from_secs(9);
+
 impl Serving {
+    /// As [`Catalog::ticks_out_of_step`], but first waits a while for a table that is behind the rest of its source.
+    /// Also gives the catalog and the committed time that it has gone by.
+    pub(super) async fn ticks_out_of_step(
+        &self,
+        named: &[Arc<Relation>],
+        (after, through): (Time, Time),
+    ) -> Result<(Option<Range<Time>>, Arc<Catalog>, Time)> {
+        let (mut progress, deadline) = (self.core.progress.subscribe(), Instant::now() + MAX_WAIT_FOR_TABLE);
+        loop {
+            // This node's catalog is at least as new as any time that it shows.
+            let (catalog, committed) = {
+                let progress = progress.borrow_and_update();
+                (progress.catalog.clone(), progress.committed)
+            };
+            match catalog.ticks_out_of_step(named, after, through, committed) {
+                Err(refusal)
+                    if catalog.has_table_behind(named) || catalog.check_in_step(named, false, Time::MAX).is_ok() =>
+                {
+                    if !matches!(timeout_at(deadline, progress.changed()).await, Ok(Ok(()))) {
+                        return Err(refusal);
+                    }
+                    crate::deadline::next_part();
+                }
+                ticks => return Ok((ticks?, catalog, committed)),
+            }
+        }
+    }
+
     /// The time at which the oldest version was retired that a query, a subscriber or a sink may still read.
     pub(crate) fn first_retirement_ahead_of_readers(&self, catalog: &Catalog) -> Option<Time> {
         let held = catalog.retired().filter(|(version, end)| {
@@ -52,7 +86,8 @@ fn version_at<'a>(catalog: &'a Catalog, mut version: &'a Arc<Relation>, time: Ti
         if !catalog.can_follow(version) {
             return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{}\" has been replaced", version.name)));
         }
-        version = catalog.by_id(retirement.successor).ok_or_else(|| dropped(&version.name))?;
+        let gone = || catalog.why_set_aside(retirement.successor).unwrap_or_else(|| dropped(&version.name));
+        version = catalog.by_id(retirement.successor).ok_or_else(gone)?;
     }
     Ok(version.clone())
 }

@@ -48,7 +48,7 @@ use gathering::Gathering;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
-pub use position::{POSITION_SUFFIX, Position, PositionWriter};
+pub use position::{POSITION_SUFFIX, Position, PositionClaim, PositionWriter};
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 use queued::{Author, Part, Write};
 pub(crate) use staged::roll_back_abandoned;

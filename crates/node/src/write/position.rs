@@ -56,6 +56,18 @@ pub struct PositionWriter {
     unanswered: VecDeque<(Position, oneshot::Receiver<Result<Time>>)>,
 }
 
+/// That of a [`PositionWriter`], for those who work beside it.
+#[derive(Clone)]
+pub struct PositionClaim(Arc<Ingest>, Arc<Claim>);
+
+impl PositionClaim {
+    /// Succeeds only if no other writer had taken over before this call.
+    pub async fn confirm(&self) -> Result<()> {
+        self.0.core.latest().await?;
+        self.1.check()
+    }
+}
+
 impl PositionWriter {
     pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
         Self::of_record(ingest, &format!("{name}{POSITION_SUFFIX}"), permission).await
@@ -130,10 +142,13 @@ impl PositionWriter {
         self.claim.check()
     }
 
-    /// Succeeds only if no other writer had taken over before this call.
+    pub fn held_claim(&self) -> PositionClaim {
+        PositionClaim(self.ingest.clone(), self.claim.clone())
+    }
+
+    /// As [`PositionClaim::confirm`].
     pub async fn confirm_claim(&self) -> Result<()> {
-        self.ingest.core.latest().await?;
-        self.claim.check()
+        self.held_claim().confirm().await
     }
 
     /// A restore brings only a position's offset. This adds its fingerprint, unless the source has gone on since.

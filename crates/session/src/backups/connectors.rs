@@ -145,8 +145,11 @@ fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) ->
     };
     let unreadable = old.unreadable.iter().filter(|(_, why)| !matches!(why, Unreadable::Before(_)));
     let unreadable = unreadable.map(|(id, why)| Some((new_id(*id)?, why.clone()))).collect::<Option<_>>()?;
+    let unsettled = old.unsettled.iter().map(|(id, why)| Some((new_id(*id)?, why.clone()))).collect::<Option<_>>()?;
     Some(Connector {
         role,
+        unsettled,
+        table_standstills: BTreeMap::new(),
         unreadable,
         is_paused: true,
         failure: None,

@@ -42,6 +42,7 @@ impl ConnectorRow {
         let state = match STATES.into_iter().find(is_in) {
             _ if connector.failure.is_some() => "stopped",
             _ if connector.is_paused => "paused",
+            Some("running") if !connector.unsettled.is_empty() => "migrating",
             Some("running") if stopped_table.is_some() => "degraded",
             state => state.unwrap_or("starting"),
         };
@@ -59,6 +60,7 @@ impl ConnectorRow {
                 .as_ref()
                 .map(sql::Error::in_full)
                 .or_else(of_task)
+                .or_else(|| connector.unsettled.values().next().map(|table| table.why.clone()))
                 .or(stopped_table.map(sql::Error::in_full)),
             records: tasks.iter().map(|task| task.records).sum(),
             rejected_records: tasks.iter().map(|task| task.rejected_records).sum(),

@@ -88,6 +88,7 @@ fn connectors(noun: &str, rows: &[ConnectorRow]) -> impl Iterator<Item = Finding
             }
             "retrying" => (Severity::Warning, "is failing, and tries again", lag),
             "stalled" => (Severity::Warning, "is stalled", lag),
+            "migrating" => (Severity::Warning, "is bringing a table up to date", lag),
             "snapshotting" => (Severity::Warning, "is taking its snapshot", row.position.clone().unwrap_or_default()),
             _ => (Severity::Warning, "is starting", "It has yet to report.".to_owned()),
         };

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use node::Permission;
+use node::{Permission, Reading};
 use sql::{Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Source, Staging};
 
 use super::Copy;
 use crate::Frontend;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub enum Filling {
-    /// They start with the rows of the present versions.
-    Carried,
+    /// It starts with the rows that the present version has at this time.
+    Carried(Arc<Reading>),
     Empty,
 }
 
@@ -25,13 +25,11 @@ pub struct Successors {
 }
 
 impl Frontend {
-    /// Stages, fills and builds the successors that `run` makes of `statements`, each of which alters another table. Nothing may
-    /// write to the present versions from now on.
+    /// Stages, fills and builds the successors that `run` makes of `statements`, each of which alters another table.
     pub async fn prepare_successors(
         &self,
-        statements: Vec<Alter>,
+        statements: Vec<(Alter, Filling)>,
         run: impl Fn(&Catalog, &Alter) -> Result<Altered> + Send + Sync,
-        filling: Filling,
         permission: Permission,
     ) -> Result<Successors> {
         let node = &self.node;
@@ -39,7 +37,7 @@ impl Frontend {
         // They are staged together, so that a view of several is built only once.
         let run_all = |catalog: &Catalog| {
             let mut all = Altered { catalog: None, created: None, notices: Vec::new() };
-            for statement in &statements {
+            for (statement, _) in &statements {
                 let altered = run(all.catalog.as_ref().unwrap_or(catalog), statement)?;
                 all = Altered { created: all.created.or(altered.created), ..altered };
             }
@@ -48,7 +46,7 @@ impl Frontend {
         let (catalog, staged) = self.stage_successors(run_all, *staging).await?.ok_or_else(no_successor)?;
         let mut tables = staged.iter().filter(|relation| relation.is_table());
         let mut steps = Vec::new();
-        for statement in statements {
+        for (statement, _) in statements.iter().cloned() {
             let new = tables.next().ok_or_else(no_successor)?;
             steps.push((statement, [catalog.current(new.lineage).ok_or_else(no_successor)?.clone(), new.clone()]));
         }
@@ -57,11 +55,13 @@ impl Frontend {
             .await?
             .publish()
             .await?;
-        for (statement, versions) in steps.iter().filter(|_| filling == Filling::Carried) {
-            let now = node.read(None).await?.time();
+        for ((statement, versions), (_, filling)) in steps.iter().zip(statements) {
+            let Filling::Carried(reading) = filling else { continue };
+            let now = reading.time();
             let carrier = &Carrier::new(versions.clone(), statement, catalog.clone(), &self.session, now)?;
             let scan = Arc::new(Scan::everything(&versions[0])?);
-            Copy { frontend: self, carrier, scan, permission: permission.clone() }.all().await?;
+            let rows = reading.scan(scan.clone());
+            Copy { frontend: self, carrier, scan, permission: permission.clone() }.write(rows).await?;
         }
         futures::future::try_join_all(staged.iter().map(|relation| node.built(relation))).await?;
         Ok(Successors { staging, interim, steps })

@@ -400,7 +400,13 @@ impl Draft<'_> {
         let mut doomed = BTreeSet::from_iter(self.catalog.indexes_on(self.old.id).filter(is_on_it).map(|it| it.id));
         for view in self.views_of(column.id)? {
             let (noun, view_name) = (view.kind.noun(), &view.name);
-            if !cascade {
+            if let Some(lacks) = &mut self.catalog.following {
+                let mut known = view.inputs.iter().filter(|it| it.id == self.old.id).flat_map(|it| &it.columns);
+                let name = known.find(|(id, _)| *id == column.id).map_or(name, |(_, name)| name);
+                let why = format!("needs column \"{name}\" of \"{}\", which was dropped upstream", self.old.name);
+                lacks.entry(view.id).or_insert(why);
+                continue;
+            } else if !cascade {
                 let message = format!(
                     "cannot drop column {name} of table {} because {noun} {view_name} depends on it",
                     self.old.name
@@ -470,7 +476,9 @@ impl Draft<'_> {
         let sequence =
             self.catalog.owned_sequence(self.old.lineage, column.id).filter(|_| column.identity.is_some()).cloned();
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
-        let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
+        let is_used = matches!(action, ColumnAction::SetType { .. })
+            && self.catalog.following.is_none()
+            && !self.views_of(column.id)?.is_empty();
         let type_has_default = self.has_default_of_its_type(&column);
         // A `NULL` that only stands for having no default must not hide that of a new domain.
         let gains_default = matches!(action, ColumnAction::SetType { data_type, .. }

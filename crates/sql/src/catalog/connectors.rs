@@ -54,6 +54,12 @@ pub struct Connector {
     /// When it was behind, in order.
     #[serde(default)]
     pub standstills: Vec<Standstill>,
+    /// The tables that are being copied or rebuilt while the source goes on with the others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unsettled: BTreeMap<RelationId, Unsettled>,
+    /// When each table was behind the others, in order.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub table_standstills: BTreeMap<RelationId, Vec<Standstill>>,
     /// For the names of a table and of a `TEXT` column, the stored type that the column stands for.
     #[serde(default)]
     pub stored_as_text: BTreeMap<String, BTreeMap<String, String>>,
@@ -82,6 +88,14 @@ pub enum Unreadable {
     Before(Time),
     /// It no longer follows its upstream, for this reason.
     Stopped(Error),
+}
+
+/// A table that the log alone, from its source's position on, would not bring up to date. A task that finds one copies it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unsettled {
+    pub why: String,
+    /// Whether it stands still, while the source's position moves on.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +144,11 @@ impl Connector {
     /// Why `table` no longer follows its upstream.
     pub fn why_stopped(&self, table: RelationId) -> Option<&Error> {
         if let Unreadable::Stopped(why) = self.unreadable.get(&table)? { Some(why) } else { None }
+    }
+
+    /// Whether `table` stays at an old commit of the upstream.
+    pub fn stands_still(&self, table: RelationId) -> bool {
+        self.is_behind || self.unsettled.get(&table).is_some_and(|it| it.is_behind)
     }
 
     /// The note that gives a sink these `columns`.
@@ -232,7 +251,7 @@ impl Catalog {
 
     /// Fails if `table` is a source's.
     pub(super) fn check_has_no_source(&self, table: &Relation) -> Result<()> {
-        let Some(source) = self.source_of(table.lineage) else { return Ok(()) };
+        let Some(source) = self.source_of(table.lineage).filter(|_| self.following.is_none()) else { return Ok(()) };
         let message = format!("only source \"{}\" can change table \"{}\"", source.name, table.name);
         Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Make the change where the source reads from."))
     }
@@ -295,6 +314,7 @@ impl Catalog {
             if !gone.is_empty() {
                 let mut source = Connector { role: Role::Source { tables }, ..Connector::clone(&connector) };
                 source.unreadable.retain(|table, _| !gone.contains(table));
+                source.table_standstills.retain(|table, _| !gone.contains(table));
                 self.connectors.insert(source.id, Arc::new(source));
             }
         }

@@ -96,6 +96,9 @@ pub struct Definition {
     /// Set once it has a successor. No name leads to it then either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retirement: Option<super::Retirement>,
+    /// Set if it has been left behind by a source's table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lack: Option<super::following::Lack>,
     /// Whether its names have yet to be looked up.
     #[serde(skip)]
     pub is_new: bool,
@@ -130,6 +133,7 @@ impl Definition {
             owner: None,
             staging: None,
             retirement: None,
+            lack: None,
             is_new: true,
             has_barriers: false,
             is_bound_by_name: false,

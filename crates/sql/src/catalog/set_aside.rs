@@ -1,7 +1,8 @@
 //! The last defence against a view that would keep the cluster from coming up: it is *set aside*.
 //!
 //! Such a view, and all that depends on it, is neither planned nor computed. It keeps its name, fails whatever names
-//! it, and can be dropped. A table is never set aside, since its rows would be lost.
+//! it, and can be dropped. A table is never set aside, since its rows would be lost. So it is with a view that can't
+//! [follow](super::following) a source's table.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ const BLAMED: &str = "nodes kept crashing or getting stuck while they worked on 
 impl Catalog {
     /// The name of each relation that is set aside, and why it is.
     pub fn set_aside(&self) -> impl Iterator<Item = (String, &str)> {
-        self.set_aside.iter().map(|(id, why)| (self.definitions[id].name.to_string(), &**why))
+        self.set_aside_ids().map(|(id, name)| (name, &*self.set_aside[&id]))
     }
 
     /// The id and the name of each relation that is set aside.
@@ -26,9 +27,11 @@ impl Catalog {
     }
 
     pub(super) fn set_aside_error(&self, id: RelationId) -> Error {
-        let Definition { name, kind, .. } = &*self.definitions[&id];
+        let Definition { name, kind, lack, .. } = &*self.definitions[&id];
         let message = format!("{} \"{name}\" is set aside, because {}", kind.noun(), self.set_aside[&id]);
-        Error::new(SqlState::new(b"55000"), message).with_hint("Drop it. It can then be created again.")
+        let remedy = lack.as_ref().and_then(|lack| self.remedy(lack));
+        Error::new(SqlState::new(b"55000"), message)
+            .with_hint(remedy.as_deref().unwrap_or("Drop it. It can then be created again."))
     }
 
     /// Sets aside those of the relations that are planned already which must be.
@@ -75,7 +78,9 @@ impl Catalog {
     }
 
     fn reason_to_set_aside(&self, definition: &Definition, is_blamed: impl Fn(RelationId) -> bool) -> Option<Arc<str>> {
-        if is_blamed(definition.id) && !definition.is_table() {
+        if definition.lack.is_some() {
+            return self.reason_of_lack(definition);
+        } else if is_blamed(definition.id) && !definition.is_table() {
             return Some(BLAMED.into());
         }
         let input = definition.depends_on.iter().find(|id| self.set_aside.contains_key(id))?;

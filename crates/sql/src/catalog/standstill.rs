@@ -2,15 +2,17 @@
 //!
 //! By themselves they are then still right. Beside the clock, or a table that moves on, they would show what never was: a trip
 //! that is overdue, though it has arrived. So nothing that reads both can be read at those times, then or later.
+//!
+//! So it is with one table that is copied or rebuilt while its source goes on. For that, the source's other tables move on too.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use repr::Time;
+use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Connector, Relation, System};
+use super::{Catalog, Connector, Relation, System, Unreadable};
 use crate::{Error, Result, SqlState};
 
 /// They are part of a source's entry, which stays small. Older ones count as one, with the times between them.
@@ -29,14 +31,28 @@ impl Connector {
         self.created.get_or_insert(time);
         let has_stopped = self.failure.is_some() && self.system == System::Postgres && !self.tables().is_empty();
         self.is_behind |= self.is_loading || has_stopped;
-        match self.standstills.last_mut().filter(|last| last.until.is_none()) {
-            None if self.is_behind => self.standstills.push(Standstill { from: time, until: None }),
-            Some(last) if !self.is_behind => last.until = Some(time),
-            _ => {}
+        for (table, why) in &mut self.unreadable {
+            if *why == Unreadable::Loading && !self.is_loading && !self.unsettled.contains_key(table) {
+                *why = Unreadable::Before(time);
+            }
         }
-        if self.standstills.len() > MAX_STANDSTILLS {
-            self.standstills[0].from = self.standstills.remove(0).from;
+        note(&mut self.standstills, self.is_behind, time);
+        let is_behind = |table: &RelationId| self.unsettled.get(table).is_some_and(|it| it.is_behind);
+        for table in self.unsettled.keys().filter(|table| is_behind(table)) {
+            self.table_standstills.entry(*table).or_default();
         }
+        self.table_standstills.iter_mut().for_each(|(table, standstills)| note(standstills, is_behind(table), time));
+    }
+}
+
+fn note(standstills: &mut Vec<Standstill>, is_behind: bool, time: Time) {
+    match standstills.last_mut().filter(|last| last.until.is_none()) {
+        None if is_behind => standstills.push(Standstill { from: time, until: None }),
+        Some(last) if !is_behind => last.until = Some(time),
+        _ => {}
+    }
+    if standstills.len() > MAX_STANDSTILLS {
+        standstills[0].from = standstills.remove(0).from;
     }
 }
 
@@ -62,6 +78,14 @@ impl Catalog {
         Ok(Some(standstill.from.max(first)..self.end_of_all(relations, until, committed)?))
     }
 
+    /// Whether one of the tables beneath `relations` is behind the rest of its source, which goes on.
+    pub fn has_table_behind(&self, relations: &[Arc<Relation>]) -> bool {
+        let is_behind = |table: &&Arc<Relation>| {
+            self.source_of(table.lineage).is_some_and(|source| !source.is_behind && source.stands_still(table.lineage))
+        };
+        self.with_all_inputs(relations).values().any(is_behind)
+    }
+
     /// The first tick from `time` on at which no source stands still. Another may have begun to before the last went on.
     pub fn end_of_all(&self, relations: &[Arc<Relation>], mut time: Time, committed: Time) -> Result<Time> {
         while let Some((standstill, why)) = self.out_of_step(relations, false, time, time) {
@@ -79,7 +103,11 @@ impl Catalog {
         last: Time,
     ) -> Option<(Standstill, String)> {
         let is_met = |it: &&Standstill| it.from <= last && it.until.is_none_or(|until| first < until);
-        let standing = self.connectors().filter_map(|source| Some((source, *source.standstills.iter().find(is_met)?)));
+        let groups = self.connectors().flat_map(|source| {
+            let alone = source.table_standstills.iter().map(|(table, times)| (std::slice::from_ref(table), times));
+            [(source.tables(), &source.standstills)].into_iter().chain(alone)
+        });
+        let standing = groups.filter_map(|(group, times)| Some((group, *times.iter().find(is_met)?)));
         let mut standing = Vec::from_iter(standing);
         if standing.is_empty() {
             return None;
@@ -97,8 +125,8 @@ impl Catalog {
                 }
             }
         }
-        standing.into_iter().find_map(|(source, standstill)| {
-            let is_its = |table: &&&Arc<Relation>| source.tables().contains(&table.lineage);
+        standing.into_iter().find_map(|(group, standstill)| {
+            let is_its = |table: &&&Arc<Relation>| group.contains(&table.lineage);
             let still = tables.iter().find(is_its)?;
             let other = tables.iter().find(|table| !is_its(table)).map(|table| format!("table \"{}\"", table.name));
             let moving = reads_clock.then(|| "now()".to_owned()).or(other)?;
@@ -111,7 +139,7 @@ impl Standstill {
     fn refusal(self, why: &str) -> Error {
         let (when, hint) = match self.until {
             None => (
-                "until its source has a snapshot and has caught up".to_owned(),
+                "until its source has brought it up to date".to_owned(),
                 "Try again then. system.sources says how far the source has come, or why it has stopped.",
             ),
             Some(until) => {

@@ -81,7 +81,9 @@ impl Catalog {
         let mut affected = BTreeMap::from([(first, new)]);
         for reader in self.definitions.values().filter(|it| it.is_visible() && it.id > first) {
             if reader.depends_on.iter().any(|id| affected.contains_key(id)) {
-                self.planned(reader.id)?;
+                if reader.lack.is_none() {
+                    self.planned(reader.id)?;
+                }
                 affected.insert(reader.id, reader.reprinted());
             }
         }
@@ -111,7 +113,12 @@ impl Catalog {
             // A table's successor is given its rows, but a view's computes them anew.
             definition.pin = definition.pin.filter(|_| definition.is_table());
             let (id, name) = (definition.id, definition.name.clone());
-            let added = catalog.add(definition, if is_first { path } else { &SearchPath::DEFAULT });
+            let added = if is_first {
+                catalog.add(definition, path).map(|added| added.catalog.expect("it is added"))
+            } else {
+                definition.depends_on.iter_mut().for_each(|id| *id = successors.get(id).copied().unwrap_or(*id));
+                catalog.add_reader(old, definition)
+            };
             let of_reader = |error: Error| Error {
                 message: format!("\"{name}\" can't follow the change: {error}"),
                 sqlstate: if error.sqlstate.as_str().starts_with("42") {
@@ -121,13 +128,13 @@ impl Catalog {
                 },
                 ..error
             };
-            catalog =
-                added.map_err(|error| if is_first { error } else { of_reader(error) })?.catalog.expect("it is added");
+            catalog = added.map_err(|error| if is_first { error } else { of_reader(error) })?;
             catalog.retire(old, Retirement { successor: id, has_other_query: differs, time: None });
             successors.insert(old, id);
         }
-        // Nobody can have followed what the same commit has created.
-        let unseen = successors.keys().filter(|id| self.definitions[id].created.is_none());
+        // Nobody can have followed what the same commit has created, or what was left behind.
+        let is_unseen = |it: &Definition| it.created.is_none() || it.lack.is_some();
+        let unseen = successors.keys().filter(|id| is_unseen(&self.definitions[id]));
         for old in unseen {
             for earlier in
                 catalog.definitions.values_mut().filter(|it| it.retirement.is_some_and(|it| it.successor == *old))
@@ -208,7 +215,8 @@ impl Catalog {
             return Ok(None);
         }
         let staged = |it: &Definition| Arc::new(Definition { staging: Some(staging), ..it.clone() });
-        let rest = after.definitions.range(first..).map(|(_, definition)| staged(definition)).collect();
+        let planned = after.definitions.range(first..).filter(|(_, definition)| definition.lack.is_none());
+        let rest = planned.map(|(_, definition)| staged(definition)).collect();
         let catalog = Self { next_id: after.next_id, ..self.clone() };
         let mut part = StagedPart { catalog, relations: Vec::new(), rest };
         part.take_part().iter().try_for_each(|definition| part.add(definition))?;

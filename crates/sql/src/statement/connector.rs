@@ -44,6 +44,8 @@ pub enum ConnectorAction {
     Resume,
     /// Has a source take a new snapshot.
     Reload,
+    /// Has a source copy the table with this name upstream.
+    AddTable(ast::ObjectName),
     Drop {
         if_exists: bool,
         cascade: bool,
@@ -152,6 +154,10 @@ impl Rest<'_> {
             _ if self.takes("pause") => ConnectorAction::Pause,
             _ if self.takes("resume") => ConnectorAction::Resume,
             (_, Source) if self.takes("reload") => ConnectorAction::Reload,
+            (_, Source) if self.takes("add") => {
+                self.takes("table").then_some(())?;
+                ConnectorAction::AddTable(self.dotted_name()?)
+            }
             _ if self.takes("set") => ConnectorAction::SetOptions(self.options()?),
             _ => return None,
         };
@@ -165,11 +171,7 @@ impl Rest<'_> {
             self.takes("from").then_some(())?;
         } else {
             self.takes("from").then_some(())?;
-            let mut parts = vec![self.ident()?];
-            while self.takes_token(&Token::Period) {
-                parts.push(self.ident()?);
-            }
-            from = Some(parts.into());
+            from = Some(self.dotted_name()?);
             self.takes("into").then_some(())?;
         }
         let systems = [("postgres", System::Postgres), ("postgresql", System::Postgres), ("kafka", System::Kafka)];
@@ -217,6 +219,14 @@ impl Rest<'_> {
             Token::DollarQuotedString(text) => Some(text.value.clone()),
             _ => None,
         }
+    }
+
+    fn dotted_name(&mut self) -> Option<ast::ObjectName> {
+        let mut parts = vec![self.ident()?];
+        while self.takes_token(&Token::Period) {
+            parts.push(self.ident()?);
+        }
+        Some(parts.into())
     }
 
     fn ident(&mut self) -> Option<ast::Ident> {

@@ -7,14 +7,21 @@ use std::collections::HashSet;
 
 use super::drift::Loss;
 use super::pgoutput::{Change, Layout, Oid, Value, Xid};
+use super::refit::Start;
 use super::rows::Rows;
+use super::shape::Shape;
 use super::tables::Followed;
 
 pub struct TableChanges {
     pub table: Followed,
     pub rows: Rows,
+    pub start: Start,
+    /// The shape that it had, while the log may still have rows of that.
+    former: Option<Shape>,
+    /// Where the log's rows have each of its shape's columns.
+    places: Vec<Option<usize>>,
     key: Vec<usize>,
-    /// How many of our columns the log's rows have. `None` until their layout has been checked.
+    /// How many columns the log's rows have. `None` until their layout has been checked.
     sent_columns: Option<usize>,
     /// Whether the log names a row by exactly our key.
     sends_our_key: bool,
@@ -24,12 +31,16 @@ pub struct TableChanges {
 }
 
 impl TableChanges {
-    pub fn new(table: Followed) -> Self {
+    /// The table may lack the last columns of its shape.
+    pub fn new(table: Followed, former: Option<Shape>, start: Start) -> Self {
         let rows = Rows::new(&table.relation);
         let (key, has_loose_key) = (table.shape.key(), table.shape.has_loose_key());
         Self {
             table,
             rows,
+            start,
+            former,
+            places: Vec::new(),
             key,
             sent_columns: None,
             sends_our_key: false,
@@ -49,18 +60,32 @@ impl TableChanges {
     /// Our shape must be at least as recent as `layout`. Columns that were added since are then the last of ours.
     pub fn set_layout(&mut self, layout: &Layout) -> Result<(), Loss> {
         let ours = &self.table.shape.columns;
-        for (position, sent) in layout.columns.iter().enumerate() {
-            let is_same = |ours: &super::shape::Column| {
-                (&ours.name, ours.type_oid, ours.modifier) == (&sent.name, sent.type_oid, sent.modifier)
-            };
-            if !ours.get(position).is_some_and(is_same) {
-                return Err(self.reload(&format!("a column \"{}\" that it no longer has", sent.name)));
+        let former = self.former.as_ref().map_or(ours, |former| &former.columns);
+        // No column is added beside one that is dropped. A row that has only some of the dropped ones can't be read.
+        let sent = if former.len() > ours.len() && layout.columns.len() > ours.len() { former } else { ours };
+        if former.len() > ours.len() && layout.columns.len() != sent.len() {
+            return Err(self.reload("some of the columns that it no longer has"));
+        }
+        for (position, column) in layout.columns.iter().enumerate() {
+            let number = sent.get(position).map(|it| it.number);
+            let known = || ours.iter().chain(former).filter(|it| Some(it.number) == number);
+            let has_its_type = known().any(|it| (it.type_oid, it.modifier) == (column.type_oid, column.modifier));
+            if !has_its_type || !known().any(|it| it.name == column.name) {
+                return Err(self.reload(&format!("a column \"{}\" that it no longer has", column.name)));
             }
         }
+        let sent = &sent[..layout.columns.len()];
+        self.places = ours.iter().map(|column| sent.iter().position(|it| it.number == column.number)).collect();
         let sent_key = Vec::from_iter((0..layout.columns.len()).filter(|&column| layout.columns[column].is_key));
-        self.sends_our_key = sent_key.len() == self.key.len() && sent_key.iter().all(|it| self.key.contains(it));
+        let is_sent = |column: &usize| self.places[*column].is_some_and(|place| sent_key.contains(&place));
+        self.sends_our_key = sent_key.len() == self.key.len() && self.key.iter().all(is_sent);
         self.sent_columns = Some(layout.columns.len());
         Ok(())
+    }
+
+    /// That of the column at this position, unless the log's `row` is older than that.
+    fn value<'v>(&self, row: &[Value<'v>], position: usize) -> Option<Value<'v>> {
+        row.get(self.places[position]?).copied()
     }
 
     /// The log has a change of this table from `partition`. Which old values that has is up to the partition.
@@ -71,8 +96,14 @@ impl TableChanges {
         }
         let sent_key = HashSet::<_>::from_iter(partition.columns.iter().filter(|it| it.is_key).map(|it| &it.name));
         let our_key = HashSet::from_iter(self.key.iter().map(|&column| &shape.columns[column].name));
+        let former_key =
+            self.former.as_ref().map(|it| HashSet::from_iter(it.key().into_iter().map(|at| &it.columns[at].name)));
         // Without an identity it takes only insertions.
-        if partition.sends_whole_rows || sent_key.is_empty() || sent_key == our_key {
+        if partition.sends_whole_rows
+            || sent_key.is_empty()
+            || sent_key == our_key
+            || Some(&sent_key) == former_key.as_ref()
+        {
             self.odd_partitions.remove(&partition.table);
         } else {
             self.odd_partitions.insert(partition.table);
@@ -101,7 +132,7 @@ impl TableChanges {
                 known.labels.iter().zip(&known.versions).any(|((_, it), xid)| it.as_bytes() == name && !is_later(*xid))
             };
             for row in change.old.iter().chain(&change.new) {
-                let Some(Value::Text(text)) = row.get(position) else { continue };
+                let Some(Value::Text(text)) = self.value(row, position) else { continue };
                 // A label with one of these marks in it may count as unknown, which costs a snapshot.
                 let mut names = text.split(|byte| known.is_array && b"{,}\"".contains(byte));
                 if !names.all(|name| known.is_array && matches!(name, b"" | b"NULL") || is_older(name)) {
@@ -130,7 +161,7 @@ impl TableChanges {
             return Err(Loss::Stop("the replica identity of a partition is neither its key nor FULL".to_owned()));
         }
         let differs = |old: &[Value], new: &[Value], column: usize| {
-            new.get(column) != Some(&Value::Unchanged) && old.get(column) != new.get(column)
+            self.value(new, column) != Some(Value::Unchanged) && self.value(old, column) != self.value(new, column)
         };
         let is_removed = |old: &&[Value]| {
             new.is_none_or(|new| !is_keyed || self.key.iter().any(|&column| differs(old, new, column)))
@@ -148,12 +179,18 @@ impl TableChanges {
 
     fn push_row(&mut self, row: &[Value], old: Option<&[Value]>, diff: i64, has_moved: bool) -> Result<(), Loss> {
         let is_keyed = !self.key.is_empty();
-        for (position, column) in self.table.shape.columns.iter().enumerate() {
-            let value = match row.get(position) {
+        for (position, column) in
+            self.table.shape.columns[..self.table.relation.schema.fields().len()].iter().enumerate()
+        {
+            let value = match self.value(row, position) {
                 _ if diff < 0 && is_keyed && !self.key.contains(&position) => Value::Null,
                 None => column.missing.as_ref().map_or(Value::Null, |text| Value::Text(text.as_bytes())),
-                Some(Value::Unchanged) if let Some(text @ Value::Text(_)) = old.map(|old| old[position]) => text,
-                Some(value) => *value,
+                Some(Value::Unchanged)
+                    if let Some(text @ Value::Text(_)) = old.and_then(|old| self.value(old, position)) =>
+                {
+                    text
+                }
+                Some(value) => value,
             };
             match value {
                 Value::Null => self.rows.push(position, None),

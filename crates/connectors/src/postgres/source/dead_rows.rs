@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Connector, Error, Result};
 
 use self::tally::{PARTITIONS, Part, SCHEMA_ENTRIES, TABLE_ENTRIES, Tally};
+use super::drift::Loss;
 use super::pgoutput::{Oid, Xid};
 use super::shape::{Links, Shape};
 use super::upstream::{Upstream, slot_name};
@@ -60,15 +61,26 @@ impl DeadRows {
         })
     }
 
-    /// What may have happened since there were those `before`, however long ago that was.
-    pub fn doubt(&self, before: &Self) -> Option<&'static str> {
-        [
-            (&self.partitions, &before.partitions, "a published root may have had another partition for a while"),
-            (&self.table_entries, &before.table_entries, "a partition may have been published otherwise for a while"),
-            (&self.schema_entries, &before.schema_entries, "a table's schema may have been published for a while"),
-        ]
-        .into_iter()
-        .find_map(|(now, before, why)| now.may_have_grown(before).then_some(why))
+    /// Whether something may have happened since there were those `before`, however long ago that was.
+    pub fn may_have_grown(&self, before: &Self) -> bool {
+        let any = Links { parents: vec![0], publication: None, tables: vec![0], schemas: vec![0] };
+        !self.losses(before, &any).is_empty()
+    }
+
+    /// What that may have been for a table with these `links`.
+    pub fn losses(&self, before: &Self, links: &Links) -> Vec<Loss> {
+        let doubt = |owners: &[Oid], now: &Tally, before, why: &str| {
+            (!owners.is_empty() && now.may_have_grown(before)).then(|| format!("{why} for a while"))
+        };
+        let of_root = "a published root may have had another partition";
+        let of_table = "a partition may have been published otherwise";
+        let of_schema = "a table's schema may have been published";
+        let losses = [
+            doubt(&links.parents, &self.partitions, &before.partitions, of_root).map(Loss::Reload),
+            doubt(&links.tables, &self.table_entries, &before.table_entries, of_table).map(Loss::Republished),
+            doubt(&links.schemas, &self.schema_entries, &before.schema_entries, of_schema).map(Loss::Republished),
+        ];
+        losses.into_iter().flatten().collect()
     }
 }
 
@@ -87,28 +99,28 @@ async fn entries(
     Tally::take(upstream, part, owners, before).await
 }
 
-/// A label that only the `later` shapes have, and that may have had another name in the log that `source` has yet to pass.
-pub async fn renamed_label(
+/// The labels that only the `later` shapes have, and that may have had other names in the log that `source` has yet to pass.
+pub async fn renamed_labels(
     upstream: &Upstream,
     source: u64,
     known: &[&Shape],
     later: &[&Shape],
-) -> Result<Option<String>> {
+) -> Result<Vec<(Oid, String)>> {
     let new = Vec::from_iter(labels(later).difference(&labels(known)).map(|(label, _)| label.to_string()));
     if new.is_empty() {
-        return Ok(None);
+        return Ok(Vec::new());
     }
     // It tries every place in the table. A row takes at least 28 bytes of its page.
     let query = format!(
-        "SELECT enumlabel::text FROM pg_enum WHERE oid = ANY ('{{{}}}') \
+        "SELECT oid, enumlabel::text FROM pg_enum WHERE oid = ANY ('{{{}}}') \
             AND age(xmin) <= ALL (SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_name = $1) \
             AND ctid IN (SELECT nullif(currtid2('pg_enum', place), place) \
                 FROM CAST(current_setting('block_size') AS int) page_bytes, \
                     generate_series(0, pg_relation_size('pg_enum') / page_bytes - 1) page, \
-                    generate_series(1, page_bytes / 28) line, CAST(format('(%s,%s)', page, line) AS tid) place) LIMIT 1",
+                    generate_series(1, page_bytes / 28) line, CAST(format('(%s,%s)', page, line) AS tid) place)",
         new.join(",")
     );
-    Ok(upstream.ask(&query, &slot_name(source)).await?.first().map(|row| row.get(0)))
+    Ok(upstream.ask(&query, &slot_name(source)).await?.iter().map(|row| (row.get(0), row.get(1))).collect())
 }
 
 /// Each with the transaction that gave it its name.

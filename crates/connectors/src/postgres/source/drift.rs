@@ -7,12 +7,14 @@ use std::collections::HashSet;
 
 use super::shape::{Column, Enum, Partition, Shape};
 
+const KIND: &str = "its kind or its bounds";
+
 #[derive(Debug, PartialEq)]
 pub enum Drift {
     /// The log has all that has happened to its rows.
     Harmless,
-    /// The same, but it has more columns, or its enums more labels.
-    Widened,
+    /// The same, but it has other names, more or fewer columns, wider types, or more labels.
+    Migrated,
     Lost(Loss),
 }
 
@@ -21,40 +23,61 @@ pub enum Drift {
 pub enum Loss {
     /// A new snapshot mends it.
     Reload(String),
-    /// Our table no longer fits.
+    /// The same, if that first waits for the transactions that are open.
+    Republished(String),
+    /// No table can follow it.
     Stop(String),
 }
 
 impl Shape {
     /// From this shape to a `later` one of the same table, in the same database.
     pub fn drift(&self, later: &Self) -> Drift {
-        if let Some(why) = self.breakage(later) {
+        if let Some(why) = later.flaw() {
             return Drift::Lost(Loss::Stop(why));
         }
-        let explained = self.with_harmless_changes(later);
+        let explained = self.with_routine_changes(later).with_harmless_changes(later);
         if explained != *later {
             let (name, what) = (self.sql_name(), explained.difference(later));
-            return Drift::Lost(Loss::Reload(format!(
-                "{name} was altered in a way that the log does not show ({what})"
-            )));
+            let why = format!("{name} was altered in a way that the log does not show ({what})");
+            return Drift::Lost(if self.is_published_as(later) { Loss::Reload(why) } else { Loss::Republished(why) });
         }
-        let has_new_labels = self.columns.iter().zip(&later.columns).any(|(old, new)| old.labels() != new.labels());
-        if has_new_labels || later.columns.len() > self.columns.len() { Drift::Widened } else { Drift::Harmless }
+        let has_same_labels = self.columns.iter().zip(&later.columns).all(|(old, new)| old.labels() == new.labels());
+        let is_same = has_same_labels && self.columns.len() == later.columns.len() && self.is_read_alike_in(later);
+        if is_same { Drift::Harmless } else { Drift::Migrated }
     }
 
-    fn breakage(&self, later: &Self) -> Option<String> {
-        let pairs = || self.columns.iter().zip(&later.columns);
-        if (&self.schema, &self.name) != (&later.schema, &later.name) {
-            return Some(format!("it was renamed to {}", later.sql_name()));
-        } else if self.membership != later.membership {
-            return Some("it was taken out of the publication, or is published in another way".to_owned());
-        } else if let Some((old, _)) = pairs().find(|(old, new)| old.number < new.number) {
-            return Some(format!("its column \"{}\" was dropped", old.name));
+    /// Whether a query that was made for this shape gives the same columns in `later`.
+    pub fn is_read_alike_in(&self, later: &Self) -> bool {
+        fn key(column: &Column) -> impl PartialEq {
+            (column.number, &column.name, column.type_oid, column.modifier)
         }
-        self.misfit(later).or_else(|| {
-            let (old, _) = pairs().find(|(old, new)| (old.type_oid, old.modifier) != (new.type_oid, new.modifier))?;
-            Some(format!("the type of its column \"{}\" was changed", old.name))
-        })
+        (&self.schema, &self.name) == (&later.schema, &later.name)
+            && self.columns.iter().map(key).eq(later.columns.iter().take(self.columns.len()).map(key))
+    }
+
+    /// This shape with the names and the wider types of `later`, and without the columns that it has dropped. None of that changes
+    /// a row, unless the table is rewritten, which is judged apart.
+    fn with_routine_changes(&self, later: &Self) -> Self {
+        let mut shape = self.clone();
+        let (Some(before), Some(now)) = (&mut shape.traces, &later.traces) else { return shape };
+        if before.nameless_kind.is_some() && before.nameless_kind == now.nameless_kind {
+            (shape.schema, shape.name) = (later.schema.clone(), later.name.clone());
+            before.facts.extend(now.facts.get_key_value(KIND).map(|(name, fact)| (name.clone(), *fact)));
+        }
+        // It follows from the other facts.
+        before.nameless_kind = now.nameless_kind;
+        // The log gives a column by its place, and the number of places must tell which columns a row has. A filter goes by them too.
+        if before.column_count == now.column_count && now.links.schemas.is_empty() {
+            shape.columns.retain(|old| later.columns.iter().any(|new| new.number == old.number));
+        }
+        for (column, new) in shape.columns.iter_mut().zip(&later.columns) {
+            // PostgreSQL rewrites the table for any other modifier than a wider one.
+            if column.number == new.number && column.core_facts.is_some() && column.core_facts == new.core_facts {
+                (column.name, column.facts) = (new.name.clone(), new.facts);
+                (column.type_oid, column.modifier) = (new.type_oid, new.modifier);
+            }
+        }
+        shape
     }
 
     /// This shape, with those of the differences in `later` that are proved harmless.
@@ -65,7 +88,9 @@ impl Shape {
         for (column, new) in shape.columns.iter_mut().zip(&later.columns) {
             column.take_harmless_changes(new);
         }
-        let Some(now) = &later.traces else { return shape };
+        let Some(now) = later.traces.as_ref().filter(|_| self.columns.len() <= later.columns.len()) else {
+            return shape;
+        };
         let before = self.traces.as_ref().unwrap_or(now);
         if self.traces.is_some() && now.unbroken_since.is_some() && before.unbroken_since == now.unbroken_since {
             shape.take_born_partitions(later, &now.partitions);
@@ -148,7 +173,7 @@ impl Column {
         if self.facts.is_none() && self.enum_type.is_none() {
             self.enum_type.clone_from(&later.enum_type);
         }
-        self.facts = self.facts.or(later.facts);
+        (self.facts, self.core_facts) = (self.facts.or(later.facts), later.core_facts);
         if let (Some(known), Some(later)) = (&mut self.enum_type, &later.enum_type)
             && known.is_untouched_in(later)
         {
@@ -183,7 +208,7 @@ mod tests {
         let enum_type = r#"{"name": "role", "is_array": true, "labels": [[1, "a"]]}"#;
         let [now, stored] =
             ["enum_type", "inner_enum"].map(|name| shape(&format!(r#", "facts": 1, "{name}": {enum_type}"#)));
-        assert_eq!(shape("").drift(&now), Drift::Widened);
+        assert_eq!(shape("").drift(&now), Drift::Migrated);
         assert_eq!(stored, now);
     }
 }

@@ -33,9 +33,12 @@ type Batch = (Vec<Event>, OwnedSemaphorePermit);
 pub struct Request {
     pub server: Server,
     pub slot: String,
+    /// Whether to read from a temporary copy of it. Unlike a new slot, that waits for no transaction.
+    pub copies_slot: bool,
     pub publication: String,
-    /// Where the slot is.
     pub start: Lsn,
+    /// How far the slot may move at first.
+    pub confirmed: Lsn,
 }
 
 /// Dropping it ends its thread, and closes its connection.
@@ -50,7 +53,7 @@ impl Events {
     pub async fn start(request: Request, memory_bytes: u64) -> Result<Self> {
         let queue_bytes = (memory_bytes / MEMORY_BYTES_A_QUEUED_BYTE).clamp(1, MAX_QUEUED_BYTES) as usize;
         let (sender, mut batches) = mpsc::unbounded_channel();
-        let (confirmed, confirmations) = watch::channel(request.start);
+        let (confirmed, confirmations) = watch::channel(request.confirmed);
         let read = move || {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             let runtime = runtime.enable_all().on_thread_park(|| std::thread::sleep(NAP)).build();
@@ -71,6 +74,12 @@ impl Events {
         std::thread::Builder::new().name("replication".to_owned()).spawn(read).map_err(Error::internal)?;
         let batch = batches.recv().await.ok_or_else(ended)??.0.into_iter();
         Ok(Self { batch, batches, confirmed })
+    }
+
+    /// With an event put back that has been taken.
+    pub fn after(mut self, first: Option<Event>) -> Self {
+        self.batch = Vec::from_iter(first.into_iter().chain(self.batch)).into_iter();
+        self
     }
 
     /// No event is lost if this is cancelled.
@@ -97,7 +106,15 @@ async fn pass_on(
     confirmed: watch::Receiver<Lsn>,
 ) -> Result<()> {
     let mut replication = Replication::connect(&request.server).await?;
-    replication.start(&request.slot, &request.publication, request.start).await?;
+    let mut slot = request.slot;
+    if request.copies_slot {
+        let copy = format!("deltrie_copy_{:016x}", rand::random::<u64>());
+        replication
+            .command(&format!("SELECT pg_catalog.pg_copy_logical_replication_slot('{slot}', '{copy}', true)"))
+            .await?;
+        slot = copy;
+    }
+    replication.start(&slot, &request.publication, request.start).await?;
     let room = Arc::new(Semaphore::new(queue_bytes));
     let mut feedback = tokio::time::interval(FEEDBACK_PERIOD);
     feedback.set_missed_tick_behavior(MissedTickBehavior::Delay);

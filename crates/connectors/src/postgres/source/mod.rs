@@ -1,7 +1,8 @@
 //! The PostgreSQL source: a snapshot of a publication's tables, and then their changes from a logical replication slot.
 //!
 //! Its position is a place in the upstream's log. Our tables hold exactly the transactions that committed before it, since
-//! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
+//! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits,
+//! but for those that the catalog says are behind, while they are [copied or rebuilt](jobs).
 
 mod catch_up;
 mod changes;
@@ -12,8 +13,10 @@ mod expired;
 mod filter;
 mod gaps;
 mod history;
+mod jobs;
 mod layouts;
 mod pgoutput;
+mod refit;
 mod replication;
 mod resume;
 mod review;
@@ -23,13 +26,13 @@ mod snapshot;
 mod stream;
 mod tables;
 mod upstream;
-mod widen;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use node::PositionWriter;
-use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identifier};
+use repr::RelationId;
+use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, WrittenName, quote_identifier};
 
 use super::connect::Server;
 use crate::kinds::{Checked, New};
@@ -38,8 +41,9 @@ use crate::statements::{erase_positions, position_name};
 use crate::task::{Failure, Task};
 use replication::Replication;
 pub(crate) use shape::OTHER_TYPE;
-use tables::EXPIRES_AT;
+use shape::Shape;
 pub(crate) use tables::note_stored_as_text;
+use tables::{EXPIRES_AT, Followed};
 use upstream::{NOT_READY, Upstream, slot_name};
 
 /// The note that names the upstream's history.
@@ -74,19 +78,11 @@ pub async fn check(new: &New) -> Result<Checked> {
     }
     let (mut trial, mut any_expires) = (Catalog::default(), false);
     for (shape, filter) in tables {
-        let name = shape.sql_name();
-        let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
         if new.existing.is_none() {
-            shape.gap_in_log().map_or(Ok(()), |why| Err(about(Error::new(NOT_READY, why))))?;
+            shape.gap_in_log().map_or(Ok(()), |why| Err(cannot_follow(&shape, Error::new(NOT_READY, why))))?;
             any_expires |= tables::create_table(&mut trial, "public", &shape, expires_at, &new.zone)?.expiry.is_some();
         }
-        upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(
-            |error| {
-                about(error).with_hint(
-                    "The user needs SELECT on it, USAGE on its schema, and BYPASSRLS if it has row security.",
-                )
-            },
-        )?;
+        check_is_readable(&upstream, &shape, filter.as_deref()).await?;
     }
     if expires_at.is_none() || new.existing.is_some() {
         return Ok(Checked::default());
@@ -123,9 +119,37 @@ async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Inf
         task.alter(open).await?;
         erase_positions(node, connector.id, |reload| reload < connector.reloads).await?;
     }
-    loop {
-        stream::follow(task, &server, writer).await?;
-    }
+    stream::follow(task, &server, writer).await
+}
+
+/// Looks for the published table that is called `name` upstream. Gives what has a source copy it.
+pub async fn find_table(
+    options: &Options,
+    name: &WrittenName,
+) -> Result<impl Fn(&mut Catalog, &mut Connector) -> Result<RelationId> + use<>> {
+    let upstream = Upstream::connect(&Server::of(options)?, options).await?;
+    let is_it = |it: &Shape| it.name == name.name && name.schema.as_ref().is_none_or(|schema| *schema == it.schema);
+    let Some((shape, filter)) = upstream.published().await?.into_iter().find(|(shape, _)| is_it(shape)) else {
+        let publication = quote_identifier(&upstream.publication);
+        return Err(Error::new(
+            SqlState::UNDEFINED_TABLE,
+            format!("publication {publication} has no table \"{name}\""),
+        )
+        .with_hint(format!("Run ALTER PUBLICATION {publication} ADD TABLE ... in PostgreSQL first.")));
+    };
+    check_is_readable(&upstream, &shape, filter.as_deref()).await?;
+    Ok(move |catalog: &mut Catalog, source: &mut Connector| Followed::add(catalog, source, &shape))
+}
+
+async fn check_is_readable(upstream: &Upstream, shape: &Shape, filter: Option<&str>) -> Result<()> {
+    upstream.execute(&format!("{} LIMIT 0", snapshot::select(shape, filter))).await.map_err(|error| {
+        cannot_follow(shape, error)
+            .with_hint("The user needs SELECT on it, USAGE on its schema, and BYPASSRLS if it has row security.")
+    })
+}
+
+fn cannot_follow(shape: &Shape, error: Error) -> Error {
+    Error { message: format!("cannot follow {}: {error}", shape.sql_name()), ..error }
 }
 
 pub async fn remove(source: &Connector, options: Result<Options>) -> Result<()> {

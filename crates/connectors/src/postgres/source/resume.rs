@@ -60,16 +60,14 @@ pub async fn open(
         _ => return Err(lost(task, format!("the replication slot {slot} is gone"))),
     };
     let last = Commit::before(position);
-    let request = Request { server: server.clone(), slot, publication: upstream.publication.clone(), start: confirmed };
-    let events = in_time(Events::start(request, task.node.memory().limit_bytes())).await?;
-    let mut log = Log { events, first: None, layouts: Layouts::default(), roots: HashMap::new() };
+    let mut log = Log::start(task, server, upstream, confirmed, confirmed).await?;
     let replayed = if confirmed < at { upstream.while_alive(log.skip_to(at)).await } else { Ok(None) };
     // The slot was confirmed only to places in our log, so the server has that log at least so far.
     let is_ours = match replayed {
         Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(last.is(replayed)),
         Ok(None) if last.is_known() || confirmed >= last.end => Some(confirmed >= last.end),
         Ok(_) => None,
-        Err(error) => return Err(review::pass_over(task, writer, error).await.into()),
+        Err(error) => return Err(review::pass_over(task, &writer.held_claim(), error).await.into()),
     };
     if is_ours == Some(false) {
         return Err(restored(task));
@@ -84,14 +82,39 @@ pub async fn open(
         task.alter(adopt).await?;
     }
     if is_ours.is_none() {
-        return Err(review::reload(task, writer, "nothing shows that the log is still the one that was read")
-            .await
-            .into());
+        return Err(review::reload(
+            task,
+            &writer.held_claim(),
+            "nothing shows that the log is still the one that was read",
+        )
+        .await
+        .into());
     }
     Ok(log)
 }
 
+/// Opens the log at `start` once more. It is still the same one, if `upstream` has been connected since [`open`].
+pub async fn reopen(task: &Task, server: &Server, upstream: &Upstream, start: Lsn, confirmed: Lsn) -> Result<Log> {
+    upstream.release_slot(&slot_name(task.connector.id)).await?;
+    let log = Log::start(task, server, upstream, start, confirmed).await?;
+    let slot = upstream.slot(&slot_name(task.connector.id)).await?;
+    match slot.and_then(|slot| slot.confirmed) {
+        Some(confirmed) if confirmed <= start => Ok(log),
+        _ => Err(Error::new(NOT_READY, "the replication slot has been moved")),
+    }
+}
+
 impl Log {
+    pub fn of(events: Events) -> Self {
+        Self { events, first: None, layouts: Layouts::default(), roots: HashMap::new() }
+    }
+
+    async fn start(task: &Task, server: &Server, upstream: &Upstream, start: Lsn, confirmed: Lsn) -> Result<Self> {
+        let (server, slot, publication) = (server.clone(), slot_name(task.connector.id), upstream.publication.clone());
+        let request = Request { server, slot, copies_slot: false, publication, start, confirmed };
+        in_time(Events::start(request, task.node.memory().limit_bytes())).await.map(Self::of)
+    }
+
     /// Gives the last commit before `position`, if there was one.
     async fn skip_to(&mut self, position: Lsn) -> Result<Option<Commit>> {
         let mut last = None;

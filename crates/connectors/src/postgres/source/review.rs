@@ -1,11 +1,11 @@
 //! Acts on the changes to the upstream's tables that its log does not show.
 //!
-//! A table that no longer fits is stopped. If rows may have changed, the source takes a new snapshot, and until that is published
-//! its tables stay as they were. New columns and labels are left for the caller to [add](super::widen).
+//! A table that can't be followed is stopped. One whose rows may have changed is noted as unsettled. That one, and one that has
+//! had a routine migration, is left for a [job](super::jobs).
 
 use std::collections::HashMap;
 
-use node::PositionWriter;
+use node::PositionClaim;
 use sql::{Catalog, Connector, Error, Result, SqlState};
 
 use super::dead_rows::{self, DeadRows};
@@ -16,71 +16,100 @@ use super::tables::Followed;
 use super::upstream::Upstream;
 use crate::task::Task;
 
-/// The tables that have changed, with their new shapes.
-#[derive(Default)]
-pub struct Findings {
-    pub stopped: Vec<Oid>,
-    /// These have been saved.
-    pub harmless: Vec<Shape>,
-    pub widened: Vec<Shape>,
+/// The published tables, and whether we may read each.
+pub type Members = HashMap<Oid, bool>;
+
+/// A table that takes the log's changes.
+pub struct Known<'a> {
+    pub table: &'a Followed,
+    /// Otherwise its shape is one that a job is to give it.
+    pub is_saved: bool,
 }
 
-/// Compares `known` with the upstream's catalog. Fails, and so ends the attempt, if the source is to take a new snapshot.
-/// Any change to a table that has yet to get its new columns counts as another widening.
+#[derive(Default)]
+pub struct Findings {
+    /// Those that there are now.
+    pub shapes: HashMap<Oid, Shape>,
+    pub members: Members,
+    pub harmless: Vec<Oid>,
+    pub migrated: Vec<Oid>,
+    pub stopped: Vec<Oid>,
+    /// These are unsettled, or the work that is under way for them is in vain.
+    pub lost: Vec<Oid>,
+}
+
+/// Compares `known` with the upstream's catalog, and commits what need not wait for a job. Jobs have the `others`.
 pub async fn compare(
     task: &Task,
     upstream: &Upstream,
-    writer: &PositionWriter,
-    known: &[&Followed],
+    claim: &PositionClaim,
+    known: &[Known<'_>],
+    others: &[&Followed],
 ) -> Result<Findings> {
-    let shapes = upstream.shapes(&Vec::from_iter(known.iter().map(|table| table.shape.oid))).await?;
-    let shapes: HashMap<_, _> = shapes.into_iter().map(|shape| (shape.oid, shape)).collect();
-    let catalog = task.node.known_catalog();
-    let (mut harmless, mut widened, mut stopped) = (Vec::new(), Vec::new(), Vec::new());
-    for &table in known {
-        let is_current = || catalog.current(table.relation.lineage).is_some_and(|it| it.id == table.relation.id);
-        match shapes.get(&table.shape.oid) {
-            None => stopped.push((table, "it was dropped".to_owned())),
-            Some(shape) if *shape == table.shape => {}
-            Some(shape) if !is_current() => widened.push(shape.clone()),
-            Some(shape) => match table.shape.drift(shape) {
-                Drift::Harmless => harmless.push(Followed { relation: table.relation.clone(), shape: shape.clone() }),
-                Drift::Widened => widened.push(shape.clone()),
-                Drift::Lost(Loss::Stop(why)) => stopped.push((table, why)),
-                Drift::Lost(Loss::Reload(why)) => return Err(reload(task, writer, &why).await),
-            },
+    let all = Vec::from_iter(known.iter().map(|it| it.table).chain(others.iter().copied()));
+    let ids = Vec::from_iter(all.iter().map(|table| table.shape.oid));
+    let (shapes, members) = futures::try_join!(upstream.shapes(&ids), upstream.members())?;
+    let shapes = HashMap::from_iter(shapes.into_iter().map(|shape| (shape.oid, shape)));
+    let mut found = Findings::default();
+    let (mut saved, mut stopped, mut dropped, mut lost) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for &Known { table, is_saved } in known {
+        let oid = table.shape.oid;
+        match shapes.get(&oid).map(|shape| (*shape != table.shape).then(|| table.shape.drift(shape))) {
+            Some(None) => {}
+            Some(Some(Drift::Harmless)) => {
+                found.harmless.push(oid);
+                saved.extend(
+                    is_saved.then(|| Followed { relation: table.relation.clone(), shape: shapes[&oid].clone() }),
+                );
+            }
+            _ if !is_saved => found.lost.push(oid),
+            None => dropped.push(table),
+            Some(Some(Drift::Migrated)) => found.migrated.push(oid),
+            Some(Some(Drift::Lost(Loss::Stop(why)))) => stopped.push((table, why)),
+            _ if !members.contains_key(&oid) => stopped.push((table, "it was taken out of the publication".to_owned())),
+            Some(Some(Drift::Lost(loss))) => lost.push((table, loss)),
         }
     }
-    let goes_on = |shape: &&Shape| !stopped.iter().any(|(table, _)| table.shape.oid == shape.oid);
-    let later = Vec::from_iter(shapes.values().filter(goes_on));
-    let earlier = Vec::from_iter(known.iter().map(|table| &table.shape));
-    if let Some(label) = dead_rows::renamed_label(upstream, task.connector.id, &earlier, &later).await? {
-        return Err(reload(task, writer, &format!("the new label \"{label}\" has had another name")).await);
+    found.stopped.extend(stopped.iter().map(|(table, _)| table).chain(&dropped).map(|table| table.shape.oid));
+    let later = |table: &Followed| shapes.get(&table.shape.oid).filter(|it| !found.stopped.contains(&it.oid));
+    let pairs = Vec::from_iter(known.iter().filter_map(|it| Some((it.table, later(it.table)?))));
+    let (before, after): (Vec<_>, Vec<_>) = pairs.iter().map(|(table, later)| (&table.shape, *later)).unzip();
+    for (id, label) in dead_rows::renamed_labels(upstream, task.connector.id, &before, &after).await? {
+        let has_it = |shape: &Shape| shape.columns.iter().flat_map(|it| it.labels()).any(|(other, _)| *other == id);
+        let loss = || Loss::Reload(format!("the new label \"{label}\" has had another name"));
+        lost.extend(pairs.iter().filter(|(_, later)| has_it(later)).map(|(table, _)| (*table, loss())));
     }
-    let noted = DeadRows::noted(task.current(&catalog)?);
-    let dead = noted.count_again(upstream, &later).await?;
-    if let Some(why) = dead.doubt(&noted) {
-        return Err(reload(task, writer, why).await);
+    let noted = DeadRows::noted(task.current(&task.node.known_catalog())?);
+    let dead = noted.count_again(upstream, &Vec::from_iter(all.iter().filter_map(|table| later(table)))).await?;
+    for &table in &all {
+        let links = later(table).and_then(|shape| Some(&shape.traces.as_ref()?.links));
+        lost.extend(links.into_iter().flat_map(|links| dead.losses(&noted, links)).map(|loss| (table, loss)));
     }
-    if !(harmless.is_empty() && stopped.is_empty() && dead == noted) {
-        writer.confirm_claim().await?;
-        let record = |_: &mut Catalog, source: &mut Connector| {
-            stopped.iter().for_each(|(table, why)| table.stop(source, why));
+    found.lost.extend(lost.iter().map(|(table, _)| table.shape.oid));
+    found.migrated.retain(|table| !found.lost.contains(table));
+    if !(saved.is_empty() && found.stopped.is_empty() && lost.is_empty() && dead == noted) {
+        claim.confirm().await?;
+        let record = |catalog: &mut Catalog, source: &mut Connector| {
             dead.save(source)?;
-            harmless.iter().try_for_each(|table| table.save(source))
+            saved.iter().try_for_each(|table| table.save(source))?;
+            stopped.iter().for_each(|(table, why)| table.stop(source, why));
+            lost.iter().try_for_each(|(table, loss)| table.lose(catalog, source, loss))?;
+            dropped.iter().try_for_each(|table| table.drop_or_stop(catalog, source, "it was dropped"))
         };
         task.alter(record).await?;
     }
-    Ok(Findings {
-        stopped: stopped.iter().map(|(table, _)| table.shape.oid).collect(),
-        harmless: harmless.into_iter().map(|table| table.shape).collect(),
-        widened,
-    })
+    Ok(Findings { shapes, members, ..found })
+}
+
+/// Commits what `loss` means for `tables`.
+pub async fn lose(task: &Task, claim: &PositionClaim, tables: &[Followed], loss: &Loss) -> Result<()> {
+    claim.confirm().await?;
+    task.alter(|catalog, source| tables.iter().try_for_each(|table| table.lose(catalog, source, loss))).await
 }
 
 /// Has the source start over, and gives the error that ends this attempt.
-pub async fn reload(task: &Task, writer: &PositionWriter, why: &str) -> Error {
-    if let Err(replaced) = writer.confirm_claim().await {
+pub async fn reload(task: &Task, claim: &PositionClaim, why: &str) -> Error {
+    if let Err(replaced) = claim.confirm().await {
         return replaced;
     }
     let start_over = |_: &mut Catalog, source: &mut Connector| {
@@ -94,9 +123,9 @@ pub async fn reload(task: &Task, writer: &PositionWriter, why: &str) -> Error {
 }
 
 /// What to make of an `error` in reading the log. One about a value or the catalog as it then was would come at that place for ever.
-pub async fn pass_over(task: &Task, writer: &PositionWriter, error: Error) -> Error {
+pub async fn pass_over(task: &Task, claim: &PositionClaim, error: Error) -> Error {
     if !["0A", "22", "42704", "54", "XX"].iter().any(|class| error.sqlstate.as_str().starts_with(class)) {
         return error;
     }
-    reload(task, writer, &format!("a part of the log can't be read ({error})")).await
+    reload(task, claim, &format!("a part of the log can't be read ({error})")).await
 }

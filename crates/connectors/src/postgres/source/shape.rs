@@ -48,6 +48,9 @@ pub struct Shape {
 pub struct Traces {
     /// Digests of the catalog's rows that the table depends on, by what they are about.
     pub facts: BTreeMap<String, i64>,
+    /// As the fact about its kind, without its name and its schema.
+    #[serde(default)]
+    pub nameless_kind: Option<i64>,
     /// How many columns it has ever had.
     pub column_count: i16,
     /// It changes with any `ALTER` of any column, published or not.
@@ -127,6 +130,9 @@ pub struct Column {
     pub missing: Option<String>,
     /// A digest of its row in the catalog, and of all within its type that decides how a value is printed, except `enum_type`.
     pub facts: Option<i64>,
+    /// The same without its name and its modifier. `text` and `varchar` count as one type.
+    #[serde(default)]
+    pub core_facts: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,7 +171,9 @@ impl Shape {
     /// The list of columns for our `CREATE TABLE`. None is `NOT NULL`, so the upstream is free to drop that.
     pub fn definition(&self, schema: &str) -> String {
         let key = self.key();
-        let column = |(position, column): (usize, &Column)| column.definition(schema, key.contains(&position));
+        let column = |(position, column): (usize, &Column)| {
+            format!("{} {}", quote_identifier(&column.name), column.our_type(schema, key.contains(&position)))
+        };
         let mut items = Vec::from_iter(self.columns.iter().enumerate().map(column));
         let names = Vec::from_iter(key.iter().map(|&position| quote_identifier(&self.columns[position].name)));
         items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY ({})", names.join(", "))));
@@ -190,31 +198,27 @@ impl Shape {
         Some(format!("the partition \"{partition}\" is unlogged or foreign, so the log lacks its changes"))
     }
 
-    /// Why a table that was made for this shape can't hold the rows of `other`, even with more columns.
-    pub fn misfit(&self, other: &Self) -> Option<String> {
-        for (position, old) in self.columns.iter().enumerate() {
-            match other.columns.get(position).filter(|new| new.name == old.name) {
-                None => return Some(format!("its column \"{}\" was dropped or renamed", old.name)),
-                Some(new) if !old.can_hold(new) => {
-                    return Some(format!("the type of its column \"{}\" was changed", old.name));
-                }
-                Some(_) => {}
-            }
-        }
-        let of_key = || "its primary key or its replica identity was changed".to_owned();
-        other.flaw().or_else(|| (self.key() != other.key()).then(of_key))
+    /// Whether its publication is untouched in `later`. Altering one takes no lock that a writer would wait for, so a transaction
+    /// that is still open may have made changes that the log lacks.
+    pub fn is_published_as(&self, later: &Self) -> bool {
+        self.membership == later.membership && self.version.split(' ').next() == later.version.split(' ').next()
+    }
+
+    /// Has its next copy wait for the transactions that are open, as if its publication had been altered.
+    pub fn require_slot(&mut self) {
+        self.version.clear();
+    }
+
+    pub fn needs_slot(&self) -> bool {
+        self.version.is_empty()
     }
 }
 
 impl Column {
-    /// Its name and our type for it. Our enums are in `schema`.
-    pub fn definition(&self, schema: &str, is_key: bool) -> String {
+    /// Our enums are in `schema`.
+    pub fn our_type(&self, schema: &str, is_key: bool) -> String {
         let of_enum = |it: &Enum| QualifiedName::new(schema, &it.name).sql() + if it.is_array { "[]" } else { "" };
-        format!(
-            "{} {}",
-            quote_identifier(&self.name),
-            self.enum_type.as_ref().map_or_else(|| self.sql_type(is_key), of_enum)
-        )
+        self.enum_type.as_ref().map_or_else(|| self.sql_type(is_key), of_enum)
     }
 
     fn base(&self) -> &Base {
@@ -227,7 +231,7 @@ impl Column {
 
     /// Whether the column that we made for this one can hold the values of `other`. A shape without facts is of a release that
     /// made text of some domains.
-    fn can_hold(&self, other: &Self) -> bool {
+    pub fn can_hold(&self, other: &Self) -> bool {
         self.portable_type() == other.portable_type() && (self.type_name.is_none() || self.type_name == other.type_name)
             || self.facts.is_none()
                 && (self.type_oid, self.modifier) == (other.type_oid, other.modifier)

@@ -74,17 +74,14 @@ SELECT json_build_object(
     ), '[]'),
     'traces', json_build_object(
         'facts', json_build_object(
-            'its kind or its bounds', hashtextextended((to_jsonb(c) - '{
-                relpages, reltuples, relallvisible, relallfrozen, relfrozenxid, relminmxid, relhasindex, relchecks,
-                relhasrules, relhastriggers, relhassubclass, relrowsecurity, relforcerowsecurity, relacl, relowner,
-                reloptions, reltablespace, relreplident, relfilenode, reltoastrelid, relnatts
-            }'::text[])::text, 0),
+            'its kind or its bounds', hashtextextended(class.facts::text, 0),
             'its schema', hashtextextended(concat(family.moves), 0),
             -- A constraint outlasts REINDEX CONCURRENTLY.
             'the index of its key', coalesce((
                 SELECT min(oid) FROM pg_constraint WHERE conrelid = c.oid AND conindid = key.indexrelid AND contype <> 'f'
             ), key.indexrelid, 0)::int8
         ),
+        'nameless_kind', hashtextextended((class.facts - 'relname' - 'relnamespace')::text, 0),
         'column_count', c.relnatts,
         'column_versions', (
             SELECT hashtextextended(concat(array_agg(xmin ORDER BY attnum)), 0)
@@ -133,11 +130,11 @@ SELECT json_build_object(
             'enum_type', base.enum_type,
             'names_objects', base.names_objects,
             'has_alterable_type', base.is_alterable,
-            -- Not every default can be converted to JSONB.
-            'facts', hashtextextended(base.facts || (to_jsonb(json_populate_record(a, '{"attmissingval": null}')) - '{
-                attnotnull, atthasdef, attidentity, attstattarget, attstorage, attcompression, attacl, attoptions,
-                attislocal, attinhcount, atthasmissing, attmissingval
-            }'::text[])::text, 0),
+            'facts', hashtextextended(base.facts || attribute.facts::text, 0),
+            'core_facts', hashtextextended(concat(
+                CASE WHEN a.atttypid <> ALL ('{text, varchar}'::regtype[]) THEN base.facts END,
+                attribute.facts - '{attname, atttypid, atttypmod}'::text[]
+            ), 0),
             'version', a.xmin::text,
             -- A partitioned table leaves this to its partitions. A CHAR loses its padding, as it does in a row.
             'missing', (
@@ -151,6 +148,13 @@ SELECT json_build_object(
             SELECT coalesce(nullif(typbasetype, 0), oid), greatest(a.atttypmod, typtypmod), typname
             FROM pg_type WHERE oid = a.atttypid OFFSET 0
         ) outer_base (oid, modifier, own_name)
+        CROSS JOIN LATERAL (
+            -- Not every default can be converted to JSONB.
+            SELECT to_jsonb(json_populate_record(a, '{"attmissingval": null}')) - '{
+                attnotnull, atthasdef, attidentity, attstattarget, attstorage, attcompression, attacl, attoptions,
+                attislocal, attinhcount, atthasmissing, attmissingval
+            }'::text[] OFFSET 0
+        ) attribute (facts)
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND coalesce(
             a.attnum = ANY (own.prattrs::int2[]),
             a.attgenerated = '' OR a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's'
@@ -160,6 +164,13 @@ SELECT json_build_object(
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_publication p ON p.pubname = $1
+CROSS JOIN LATERAL (
+    SELECT to_jsonb(c) - '{
+        relpages, reltuples, relallvisible, relallfrozen, relfrozenxid, relminmxid, relhasindex, relchecks,
+        relhasrules, relhastriggers, relhassubclass, relrowsecurity, relforcerowsecurity, relacl, relowner,
+        reloptions, reltablespace, relreplident, relfilenode, reltoastrelid, relnatts
+    }'::text[] OFFSET 0
+) class (facts)
 LEFT JOIN pg_publication_rel own ON own.prpubid = p.oid AND own.prrelid = c.oid
 LEFT JOIN LATERAL (
     SELECT * FROM pg_index

@@ -12,31 +12,35 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use node::{PositionWriter, StagedWrite};
+use node::{PositionClaim, PositionWriter, StagedWrite};
 use pgwire_replication::Lsn;
+use repr::RelationId;
 use session::rewrite::Filling;
-use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identifier, quote_literal};
+use sql::{Catalog, Connector, Error, Result, SqlState, quote_identifier, quote_literal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
 use super::dead_rows::DeadRows;
-use super::drift::Drift;
+use super::drift::{Drift, Loss};
 use super::filter::{self, Filter};
 use super::history::Commit;
+use super::refit::{Prepared, Refit, Start};
 use super::rows::Rows;
 use super::shape::{Column, Shape};
-use super::tables::{Followed, KEYS_CLASH, add_enums, is_about_a_value};
+use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
-use super::widen::Widening;
-use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
+use super::{HISTORY, Replication, history, review, snapshot_connections, stage_part};
 use crate::postgres::connect::{Server, describe};
 use crate::task::{Failure, Progress, Task};
 
 /// A table is cut into pieces of so many pages, which is 16 MiB.
 const PAGES_A_PIECE: i64 = 2048;
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '10s'";
 const WRITES_AT_ONCE: usize = 4;
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
 
+/// A table, and its filter of rows.
+type Published = (Shape, Option<String>);
 /// A `COPY` of some of the rows of the table at this position.
 type Piece = (usize, String);
 /// Some rows of the table at this position, or why our types can't hold them.
@@ -100,63 +104,174 @@ async fn copy_all(
         let now = dead.count_again(&outside, &shapes).await?;
         let before = std::mem::replace(&mut dead, now);
         // Otherwise they may be of a change that came after the snapshot.
-        if dead.doubt(&before).is_none() {
+        if !dead.may_have_grown(&before) {
             break (start, history, published);
         }
         try_join_all(connections.iter().map(|connection| connection.execute("ROLLBACK"))).await?;
     };
-    lock(&connections, &published).await?;
-    check_unchanged(&outside, &published, |old, new| {
-        old.files == new.files && !matches!(old.drift(new), Drift::Lost(_))
-    })
-    .await?;
-
-    task.alter(|catalog, source| prepare_tables(catalog, source, &published)).await?;
-    let widened = |table: Followed| {
-        let (shape, _) = same_name(&published, &table)?;
-        (shape.columns.len() > table.shape.columns.len()).then(|| (table, shape.clone()))
-    };
-    let widened = Followed::running(task)?.into_iter().filter_map(widened).collect();
-    let widening = Widening::begin(task, widened, Filling::Empty).await?;
-    let mut tables = widening.running(task)?;
-    let (mut pieces, mut filters) = (VecDeque::new(), Vec::new());
-    for (position, table) in tables.iter_mut().enumerate() {
-        let (shape, filter) =
-            same_name(&published, table).ok_or_else(|| Error::internal("a table is not published"))?;
-        table.shape = shape.clone();
-        if let Some(condition) = filter {
-            filters.push(Filter::note(first, shape, condition).await?);
-        }
-        pieces.extend(cut(first, &table.shape, filter.as_deref()).await?.into_iter().map(|copy| (position, copy)));
-    }
-    counts.pieces.store(pieces.len().max(1) as u64, Relaxed);
-
-    let ids = Vec::from_iter(tables.iter().map(|table| table.relation.id));
-    let staged = task.node.stage(&ids, task.permission()).await?;
-    try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
-    let refusals = copy_pieces(connections, pieces, &tables, &staged, counts).await?;
-    // No lock keeps a type from being altered, and values are printed by the catalog as it is, not as it was.
-    let prints_alike = |(old, new): (&Column, &Column)| {
-        let enums = old.enum_type.as_ref().zip(new.enum_type.as_ref());
-        old.version != new.version || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
-    };
-    check_unchanged(&outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
+    let is_same_database =
+        task.connector.notes.get(HISTORY).is_some_and(|it| it.split(' ').next() == history.split(' ').next());
+    let claim = &writer.held_claim();
+    let copying = Copying { task, claim, outside: &outside, published: &published, is_same_database, chosen: None };
+    let mut prepared = copying.run(connections, counts).await?;
+    let staged = prepared.staged.take().ok_or_else(|| Error::internal("a snapshot has not been staged"))?;
     // Only this connection can tell that the roots were left alone meanwhile. If they weren't, the first review excuses no row.
     let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
     let now = dead.count_again(&outside, &shapes).await?;
-    let dead = if now.doubt(&dead).is_none() { now } else { DeadRows::default() };
+    let dead = if now.may_have_grown(&dead) { DeadRows::default() } else { now };
     // After a crash the slot may be back where it is now. Unless we know what lies between, that costs another snapshot.
     let quiet_since = outside.quiet_since(&slot, start).await.ok().flatten().unwrap_or(start);
     outside.advance_slot(&slot, start).await?;
     let note = |source: &mut Connector| {
         source.notes.insert(HISTORY.to_owned(), history.clone());
         source.notes.retain(|name, _| !name.starts_with(filter::NOTE_PREFIX));
-        source.notes.extend(filters.clone());
-        dead.save(source)?;
-        refusals.iter().for_each(|(table, why)| tables[*table].stop(source, &why.message));
-        tables.iter().try_for_each(|table| table.save(source))
+        dead.save(source)
     };
-    Ok(widening.publish(task, writer, history::position(start, Commit::any_before(quiet_since)), &staged, note).await?)
+    Ok(prepared.publish(task, writer, history::position(start, Commit::any_before(quiet_since)), &staged, note).await?)
+}
+
+/// Copies the `chosen` tables, while the source goes on from the position `since`.
+///
+/// Any snapshot will do for that, since the log names each transaction, and so the ones that the snapshot has seen can be left out.
+/// All that committed before the position are among them. So it waits for no open transaction, unless the log may lack a part of one.
+pub async fn copy_some(
+    task: &Task,
+    server: &Server,
+    claim: &PositionClaim,
+    chosen: &[RelationId],
+    since: Lsn,
+) -> Result<Prepared> {
+    let connect = |_| Upstream::connect(server, &task.options);
+    let mut connections = try_join_all((0..snapshot_connections(&task.options)? + 1).map(connect)).await?;
+    let outside = connections.pop().ok_or_else(|| Error::internal("there is no connection"))?;
+    let mut tables = Followed::running(task)?;
+    tables.retain(|table| chosen.contains(&table.relation.lineage));
+    let copy = async {
+        // A standby does not say which transactions its snapshots see.
+        let mut needs_slot = tables.iter().any(|table| table.shape.needs_slot()) || outside.is_standby().await?;
+        let (start, published) = loop {
+            let start = match needs_slot {
+                true => Start::at(share_snapshot(server, &connections).await?.0),
+                false => share_present(&connections, &outside, since).await?,
+            };
+            let (members, published) = (connections[0].members().await?, connections[0].published().await?);
+            let now = |table: &Followed| published.iter().map(|(shape, _)| shape).find(|it| it.oid == table.shape.oid);
+            if let Some(table) = tables.iter().find(|it| members.contains_key(&it.shape.oid) && now(it).is_none()) {
+                return Err(altered_meanwhile(&table.shape));
+            } else if needs_slot || tables.iter().all(|it| now(it).is_some_and(|now| it.shape.is_published_as(now))) {
+                break (start, published);
+            }
+            try_join_all(connections.iter().map(|connection| connection.execute("ROLLBACK"))).await?;
+            needs_slot = true;
+        };
+        let (outside, published) = (&outside, &published[..]);
+        let copying = Copying { task, claim, outside, published, is_same_database: true, chosen: Some(chosen) };
+        Ok(Prepared { start, ..copying.run(connections, &Arc::default()).await? })
+    };
+    outside.while_alive(copy).await
+}
+
+/// Copies tables from a snapshot that some connections share.
+struct Copying<'a> {
+    task: &'a Task,
+    claim: &'a PositionClaim,
+    /// It is in no transaction, and so sees the catalog as it is now.
+    outside: &'a Upstream,
+    /// As the snapshot has them.
+    published: &'a [Published],
+    /// One that was restored from a dump has other ids.
+    is_same_database: bool,
+    /// `None` stands for all that are published.
+    chosen: Option<&'a [RelationId]>,
+}
+
+impl Copying<'_> {
+    async fn run(&self, connections: Vec<Upstream>, counts: &Arc<Counts>) -> Result<Prepared> {
+        let Self { task, claim, outside, .. } = self;
+        let paired = |catalog: &Catalog| self.pairs(catalog, task.current(catalog)?);
+        let ours = paired(&task.node.known_catalog())?;
+        let is_ours =
+            |shape: &Shape| ours.iter().any(|(_, refit)| refit.as_ref().is_some_and(|it| it.later.oid == shape.oid));
+        let published =
+            Vec::from_iter(self.published.iter().filter(|(it, _)| self.chosen.is_none() || is_ours(it)).cloned());
+        lock(&connections, &published).await?;
+        let is_as_good = |old: &Shape, new: &Shape| {
+            old.files == new.files && old.is_read_alike_in(new) && !matches!(old.drift(new), Drift::Lost(_))
+        };
+        check_unchanged(outside, &published, is_as_good).await?;
+
+        claim.confirm().await?;
+        task.alter(|catalog, source| self.prepare_tables(catalog, source)).await?;
+        let refits = paired(&task.node.known_catalog())?.into_iter().filter_map(|(_, refit)| refit).collect();
+        let mut prepared = Prepared::new(task, refits, Filling::Empty).await?;
+        let mut pieces = VecDeque::new();
+        for (position, Followed { shape, .. }) in prepared.tables.iter().enumerate() {
+            let filter = published.iter().find(|(it, _)| it.oid == shape.oid).and_then(|(_, filter)| filter.as_deref());
+            if let Some(condition) = filter {
+                prepared.filters.push(Filter::note(&connections[0], shape, condition).await?);
+            }
+            pieces.extend(cut(&connections[0], shape, filter).await?.into_iter().map(|copy| (position, copy)));
+        }
+        counts.pieces.store(pieces.len().max(1) as u64, Relaxed);
+
+        let tables = &prepared.tables;
+        let ids = Vec::from_iter(tables.iter().map(|table| table.relation.id));
+        let staged = task.node.stage(&ids, task.permission()).await?;
+        try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
+        let refusals = copy_pieces(connections, pieces, tables, &staged, counts).await?;
+        // No lock keeps a type from being altered, and values are printed by the catalog as it is, not as it was.
+        let prints_alike = |(old, new): (&Column, &Column)| {
+            let enums = old.enum_type.as_ref().zip(new.enum_type.as_ref());
+            old.version != new.version
+                || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
+        };
+        check_unchanged(outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
+        for (table, why) in refusals {
+            review::lose(task, claim, &tables[table..=table], &Loss::Stop(why.message)).await?;
+        }
+        Ok(Prepared { staged: Some(staged), ..prepared })
+    }
+
+    /// Each of our chosen tables, with the published one that it is to follow: the same as so far, or else the one with its name.
+    fn pairs(&self, catalog: &Catalog, source: &Connector) -> Result<Vec<(Followed, Option<Refit>)>> {
+        let mut all = Followed::all(catalog, source)?;
+        // Several stopped ones may have followed tables of one name.
+        all.sort_by_key(|table| source.why_stopped(table.relation.lineage).is_some());
+        let mut free = Vec::from_iter(self.published.iter().map(|(shape, _)| shape));
+        let mut take = |is_it: &dyn Fn(&Shape) -> bool| free.iter().position(|it| is_it(it)).map(|at| free.remove(at));
+        let same =
+            Vec::from_iter(all.iter().map(|table| take(&|it| self.is_same_database && it.oid == table.shape.oid)));
+        let pairs = all.into_iter().zip(same).map(|(table, same)| {
+            let later = same.or_else(|| take(&|it| (&it.schema, &it.name) == (&table.shape.schema, &table.shape.name)));
+            let refit =
+                later.map(|it| Refit { table: table.clone(), later: it.clone(), is_same_table: same.is_some() });
+            (table, refit)
+        });
+        let is_chosen = |table: &Followed| {
+            let lineage = table.relation.lineage;
+            self.chosen.is_none_or(|chosen| chosen.contains(&lineage) && source.why_stopped(lineage).is_none())
+        };
+        Ok(pairs.filter(|(table, _)| is_chosen(table)).collect())
+    }
+
+    /// Leaves running exactly those of our chosen tables that can fit a published one, and makes those that are missing.
+    fn prepare_tables(&self, catalog: &mut Catalog, source: &mut Connector) -> Result<()> {
+        let mut refits = Vec::new();
+        for (table, refit) in self.pairs(catalog, source)? {
+            match refit {
+                Some(_) => table.revive(source),
+                None => table.stop(source, "it is not in the publication"),
+            }
+            refits.extend(refit);
+        }
+        Refit::begin_all(catalog, source, &refits)?;
+        for (shape, _) in self.published.iter().filter(|_| self.chosen.is_none()) {
+            if refits.iter().all(|refit| refit.later.oid != shape.oid) {
+                Followed::create(catalog, source, shape)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Makes sure that the source's slot keeps the log from now on.
@@ -182,17 +297,27 @@ async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Ls
         let text = answer.get(column).filter(|text| !text.is_empty());
         text.ok_or_else(|| Error::new(SqlState::PROTOCOL_VIOLATION, "PostgreSQL has exported no snapshot"))
     };
-    let begin = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}; SET LOCAL lock_timeout = '10s'",
-        quote_literal(text(2)?)
-    );
-    try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await?;
+    import(connections, text(2)?).await?;
     replication.command(&format!("DROP_REPLICATION_SLOT {slot}")).await?;
     Ok((lsn(text(1)?)?, history::to_remember(&history, is_standby)))
 }
 
+/// The same with an ordinary snapshot, for tables that have what committed before `since`.
+async fn share_present(connections: &[Upstream], outside: &Upstream, since: Lsn) -> Result<Start> {
+    connections[0].execute(BEGIN).await?;
+    let name: String = connections[0].ask_for_one("SELECT pg_export_snapshot()", "").await?.get(0);
+    let seen = Some(Arc::new(connections[0].check_publication().await??));
+    import(&connections[1..], &name).await?;
+    Ok(Start { since, seen, until: outside.end_of_visible_commits().await? })
+}
+
+async fn import(connections: &[Upstream], snapshot: &str) -> Result<()> {
+    let begin = format!("{BEGIN}; SET TRANSACTION SNAPSHOT {}", quote_literal(snapshot));
+    try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await.map(drop)
+}
+
 /// Keeps most DDL off the tables. One that has been rewritten, truncated or detached since the snapshot looks empty in it.
-async fn lock(connections: &[Upstream], published: &[(Shape, Option<String>)]) -> Result<()> {
+async fn lock(connections: &[Upstream], published: &[Published]) -> Result<()> {
     let read_nothing = |(shape, _): &(Shape, _)| format!("{} LIMIT 0;", select(shape, None));
     let statements = String::from_iter(published.iter().map(read_nothing));
     try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await.map(drop)
@@ -201,41 +326,18 @@ async fn lock(connections: &[Upstream], published: &[(Shape, Option<String>)]) -
 /// Fails unless each table's shape in the snapshot `is_as_good` as the one that it has now.
 async fn check_unchanged(
     outside: &Upstream,
-    published: &[(Shape, Option<String>)],
+    published: &[Published],
     is_as_good: impl Fn(&Shape, &Shape) -> bool,
 ) -> Result<()> {
     let now = outside.shapes(&Vec::from_iter(published.iter().map(|(shape, _)| shape.oid))).await?;
     let now = HashMap::<_, _>::from_iter(now.iter().map(|shape| (shape.oid, shape)));
     let is_changed = |old: &&Shape| !now.get(&old.oid).is_some_and(|new| old == new || is_as_good(old, new));
     let Some(changed) = published.iter().map(|(shape, _)| shape).find(is_changed) else { return Ok(()) };
-    Err(Error::new(SqlState::SERIALIZATION_FAILURE, format!("{} was altered during the snapshot", changed.sql_name())))
+    Err(altered_meanwhile(changed))
 }
 
-/// By name, since a database that was restored from a dump has other ids.
-fn same_name<'a>(published: &'a [(Shape, Option<String>)], table: &Followed) -> Option<&'a (Shape, Option<String>)> {
-    published.iter().find(|(shape, _)| (&shape.schema, &shape.name) == (&table.shape.schema, &table.shape.name))
-}
-
-/// Leaves running exactly those of our tables that fit a published one, and makes those that are missing.
-fn prepare_tables(catalog: &mut Catalog, source: &mut Connector, published: &[(Shape, Option<String>)]) -> Result<()> {
-    let existing = Followed::all(catalog, source)?;
-    for table in &existing {
-        let gone = || Some("it is not in the publication".to_owned());
-        let misfit = |(shape, _): &(Shape, _)| {
-            table.shape.misfit(shape).or_else(|| Some(add_enums(catalog, &source.name, shape).err()?.message))
-        };
-        match same_name(published, table).map_or_else(gone, misfit) {
-            Some(why) => table.stop(source, &why),
-            None if source.why_stopped(table.relation.lineage).is_some() => {
-                source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
-            }
-            None => {}
-        }
-    }
-    for one in published.chunks(1).filter(|one| !existing.iter().any(|table| same_name(one, table).is_some())) {
-        Followed::create(catalog, source, &one[0].0)?;
-    }
-    Ok(())
+fn altered_meanwhile(table: &Shape) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, format!("{} was altered during the snapshot", table.sql_name()))
 }
 
 /// The published rows and columns. It ends in a condition.

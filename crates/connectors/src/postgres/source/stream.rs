@@ -8,30 +8,33 @@
 //! transaction that we have received. So no reader sees a table as it was before some DDL, beside a commit that came after that.
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use node::{PositionWriter, Reading, StagedWrite};
+use node::{Position, PositionWriter, Reading, StagedWrite};
 use pgwire_replication::Lsn;
-use session::rewrite::Filling;
-use sql::{Error, Relation, Result, SqlState};
+use sql::{Connector, Error, Relation, Result, SqlState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::catch_up::CatchUp;
 use super::changes::TableChanges;
-use super::drift::Loss;
+use super::drift::{Drift, Loss};
 use super::events::Events;
 use super::filter::Filter;
 use super::gaps::{Unfilled, bytes_of};
 use super::history::{self, Commit};
+use super::jobs::{Hold, Jobs, Worker};
 use super::layouts::Layouts;
 use super::pgoutput::{self, Change, Event, Message, Oid, Xid};
+use super::refit::{Prepared, Start};
+use super::resume::Log;
+use super::review::Known;
 use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
 use super::upstream::{Horizon, Upstream, slot_name};
-use super::widen::Widening;
 use super::{expired, resume, review, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
 use crate::task::{Failure, Progress, Task};
@@ -56,8 +59,8 @@ type Batches = Vec<(Arc<Relation>, RecordBatch)>;
 /// Why a stream ends.
 enum End {
     Failed(Failure),
-    /// A table has more columns or labels now, so it begins again at the committed position.
-    Widened,
+    /// There is work for a [job](super::jobs), or one has ended. So it begins again at the committed position.
+    Again,
 }
 
 impl<E: Into<Failure>> From<E> for End {
@@ -67,26 +70,25 @@ impl<E: Into<Failure>> From<E> for End {
 }
 
 struct Stream<'a> {
-    task: &'a Task,
-    upstream: Upstream,
+    on: Worker<'a>,
     events: Events,
-    writer: &'a mut PositionWriter,
+    /// The stream of a job has neither. It only stages rows.
+    lead: Option<(&'a mut PositionWriter, &'a mut Jobs)>,
     tables: HashMap<Oid, TableChanges>,
     filters: HashMap<Oid, Filter>,
     layouts: Layouts,
-    /// While it is pending, all rows are staged. It is published once the log has been received up to `widened_by`.
-    widening: Widening,
-    widened_by: Lsn,
+    /// Until these are published, all rows are staged.
+    pending: Option<Prepared>,
     /// Whether the rows before that take more than one part, and have yet to be published.
     has_staged_backlog: bool,
     part_bytes: usize,
     /// Every transaction that committed before this has been received.
     received: Lsn,
     last_commit: Commit,
-    /// Where this stream began.
+    /// The position at which this stream began.
     start: Lsn,
-    /// The transaction that is being received.
-    open_transaction: Option<Xid>,
+    /// The transaction that is being received, and where it commits.
+    open_transaction: Option<(Xid, Lsn)>,
     /// Those that have been received, or begun to be, and that the last review could not see.
     unreviewed: Vec<Xid>,
     staged: Option<Arc<StagedWrite>>,
@@ -113,121 +115,226 @@ struct Stream<'a> {
     catch_up: Option<CatchUp>,
 }
 
-/// Returns once a table has gained a column or a label, and is then to be called again.
-pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
-    let (position, _) = writer.committed().ok_or_else(|| Error::internal("a source has no position"))?;
-    let upstream = Upstream::connect(server, &task.options).await?;
-    let reviewed = upstream.check_publication().await?.map_err(Failure::Stop)?;
-    let log = resume::open(task, server, &upstream, writer, position).await?;
-    let widening = widen(task, &upstream, writer).await?;
-    let widened_by = if widening.is_pending() { upstream.end_of_visible_commits().await? } else { Lsn::ZERO };
-    let tables = widening.running(task)?.into_iter().map(|table| (table.shape.oid, TableChanges::new(table)));
-    let mut tables = HashMap::from_iter(tables);
-    for (&partition, root) in &log.roots {
-        if let Some((table, layout)) = tables.get_mut(root).zip(log.layouts.of(partition)) {
-            // One that is gone had its changes before the snapshot.
-            _ = TableChanges::set_partition(table, layout);
-        }
-    }
-    let source = task.current(&task.node.known_catalog())?.clone();
-    let filters =
-        tables.iter().filter_map(|(&oid, it)| Some((oid, Filter::noted(&source, &it.table.shape)?))).collect();
-    let mut stream = Stream {
-        task,
-        upstream,
-        events: log.events,
-        writer,
-        tables,
-        filters,
-        layouts: log.layouts,
-        widening,
-        widened_by,
-        has_staged_backlog: false,
-        part_bytes: StagedWrite::new(&task.node, task.permission()).part_bytes(),
-        received: Lsn(position.offset),
-        last_commit: Commit::before(position),
-        start: Lsn(position.offset),
-        open_transaction: None,
-        unreviewed: Vec::new(),
-        staged: None,
-        part_under_way: None,
-        unwritten_bytes: 0,
-        unsent_since: None,
-        sent: (Lsn(position.offset), Instant::now()),
-        in_flight: VecDeque::new(),
-        unsent_rows: 0,
-        last_turn: Instant::now(),
-        next_turn: Instant::now(),
-        last_review: (Instant::now(), Duration::ZERO),
-        reviewed,
-        unreached: None,
-        catch_up: None,
+pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<Infallible, Failure> {
+    let committed = |writer: &PositionWriter| {
+        writer.committed().map(|(position, _)| position).ok_or_else(|| Error::internal("a source has no position"))
     };
-    let Err(end) = stream.run(log.first).await;
-    let has_staged_backlog = stream.has_staged_backlog;
-    drop(stream);
-    match end {
-        // All of it is one write, which would fill the disks again at every attempt.
-        End::Failed(Failure::Retry(error)) if has_staged_backlog && error.sqlstate == SqlState::DISK_FULL => {
-            Err(review::reload(task, writer, "the backlog before a new column does not fit on the disks").await.into())
+    let (upstream, claim) = (&Upstream::connect(server, &task.options).await?, &writer.held_claim());
+    upstream.check_publication().await?.map_err(Failure::Stop)?;
+    let mut opened = Some(resume::open(task, server, upstream, writer, committed(writer)?).await?);
+    let (on, mut jobs) = (Worker { task, server, upstream, claim }, Jobs::default());
+    loop {
+        let position = committed(writer)?;
+        let at = Lsn(position.offset);
+        let confirmed = jobs.confirmable(at);
+        let pending = Box::pin(jobs.arrange(&on, at)).await?;
+        let from = pending.as_ref().map_or(at, |pending| pending.start.since.min(at));
+        let log = match opened.take() {
+            Some(log) => log,
+            None => resume::reopen(task, server, upstream, from, confirmed).await?,
+        };
+        let mut tables = Vec::new();
+        for table in Followed::running(task)? {
+            let is_pending =
+                pending.iter().flat_map(|it| &it.tables).any(|it| it.relation.lineage == table.relation.lineage);
+            if let Some(refit) = jobs.going_on().find(|it| it.table.relation.lineage == table.relation.lineage) {
+                let table = Followed { shape: refit.later.clone(), ..table };
+                tables.push(TableChanges::new(table, Some(refit.table.shape.clone()), Start::at(at)));
+            } else if !is_pending && !jobs.has(table.relation.lineage) {
+                tables.push(TableChanges::new(table, None, Start::at(at)));
+            }
         }
-        End::Failed(failure) => Err(failure),
-        End::Widened => Ok(writer.flush().await?),
+        let mut stream = Stream::new(on, log, tables, pending, position).await?;
+        (stream.lead, stream.received) = (Some((&mut *writer, &mut jobs)), from);
+        let Err(end) = stream.run().await;
+        let has_staged_backlog = stream.has_staged_backlog;
+        drop(stream);
+        match end {
+            // All of it is one write, which would fill the disks again at every attempt.
+            End::Failed(Failure::Retry(error)) if has_staged_backlog && error.sqlstate == SqlState::DISK_FULL => {
+                let why = "the backlog before a migration does not fit on the disks";
+                return Err(review::reload(task, claim, why).await.into());
+            }
+            End::Failed(failure) => return Err(failure),
+            End::Again => writer.flush().await?,
+        }
     }
 }
 
-async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Result<Widening> {
-    let known = Followed::running(task)?;
-    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known)).await?.widened;
-    writer.confirm_claim().await?;
-    let with_shape =
-        |table: Followed| widened.iter().find(|it| it.oid == table.shape.oid).map(|it| (table, it.clone()));
-    Widening::begin(task, known.into_iter().filter_map(with_shape).collect(), Filling::Carried).await
+/// Stages the changes of the `prepared` tables, until they have all that is before a position which the source's slot then `hold`s.
+pub async fn read_missed(on: Worker<'_>, events: Events, prepared: Prepared, hold: &Hold) -> Result<Prepared> {
+    let position = history::position(prepared.start.since, Commit::any_before(prepared.start.since));
+    let mut stream = Stream::new(on, Log::of(events), Vec::new(), Some(prepared), position).await?;
+    let read = async {
+        let mut goal = hold.renew();
+        let mut rounds = CatchUp::to((goal, Instant::now()));
+        loop {
+            while stream.received < goal || stream.open_transaction.is_some() {
+                let event = stream.events.next().await?;
+                stream.take(event).await?;
+            }
+            stream.stage_rows().await?;
+            stream.finish_part().await?;
+            stream.events.confirm(stream.received);
+            let latest = (hold.position(), Instant::now());
+            if rounds.is_done(stream.received, latest, latest.1) {
+                return Ok(());
+            }
+            goal = hold.renew();
+        }
+    };
+    match on.upstream.while_alive(read).await {
+        Ok(()) => {}
+        Err(End::Failed(Failure::Retry(error) | Failure::Stop(error))) => return Err(error),
+        Err(End::Again) => return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "a table was altered once more")),
+    }
+    let mut prepared = stream.take_pending().ok_or_else(|| Error::internal("a job has no tables"))?;
+    prepared.start.since = prepared.start.since.max(stream.received);
+    let staged = stream.staged.take().and_then(Arc::into_inner);
+    Ok(Prepared { staged: Some(staged.ok_or_else(|| Error::internal("a staged write is still in use"))?), ..prepared })
 }
 
-impl Stream<'_> {
-    async fn run(&mut self, first: Option<Event>) -> Result<std::convert::Infallible, End> {
-        self.review().await?;
-        let is_behind = self.task.current(&self.task.node.known_catalog())?.is_behind;
-        self.catch_up = is_behind.then(|| CatchUp::to((self.reviewed.log_end, self.last_review.0)));
-        if let Some(first) = first {
-            self.take(first).await?;
+impl<'a> Stream<'a> {
+    /// One for `tables` and for the `pending` ones.
+    async fn new(
+        on: Worker<'a>,
+        log: Log,
+        mut tables: Vec<TableChanges>,
+        mut pending: Option<Prepared>,
+        position: Position,
+    ) -> Result<Self> {
+        let Worker { task, upstream, .. } = on;
+        let mut source = Connector::clone(task.current(&task.node.known_catalog())?);
+        let mut staged = None;
+        if let Some(pending) = &mut pending {
+            pending.note_filters(&mut source);
+            for table in pending.tables.iter().filter(|it| source.why_stopped(it.relation.lineage).is_none()) {
+                let former = pending.former.iter().find(|it| it.oid == table.shape.oid).cloned();
+                tables.push(TableChanges::new(table.clone(), former, pending.start.clone()));
+            }
+            staged = pending.staged.take();
         }
+        if let Some(staged) = &mut staged {
+            staged.claim(&Vec::from_iter(tables.iter().map(|it| it.table.relation.id)), &mut None).await?;
+        }
+        let mut tables = HashMap::from_iter(tables.into_iter().map(|it| (it.table.shape.oid, it)));
+        for (&partition, root) in &log.roots {
+            if let Some((table, layout)) = tables.get_mut(root).zip(log.layouts.of(partition)) {
+                // One that is gone had its changes before the snapshot.
+                _ = table.set_partition(layout);
+            }
+        }
+        let filter = |(&oid, it): (_, &TableChanges)| Some((oid, Filter::noted(&source, &it.table.shape)?));
+        let (at, now) = (Lsn(position.offset), Instant::now());
+        Ok(Self {
+            on,
+            events: log.events.after(log.first),
+            lead: None,
+            filters: tables.iter().filter_map(filter).collect(),
+            tables,
+            layouts: log.layouts,
+            pending,
+            has_staged_backlog: false,
+            part_bytes: StagedWrite::new(&task.node, task.permission()).part_bytes(),
+            received: at,
+            last_commit: Commit::before(position),
+            start: at,
+            open_transaction: None,
+            unreviewed: Vec::new(),
+            staged: staged.map(Arc::new),
+            part_under_way: None,
+            unwritten_bytes: 0,
+            unsent_since: None,
+            sent: (at, now),
+            in_flight: VecDeque::new(),
+            unsent_rows: 0,
+            last_turn: now,
+            next_turn: now,
+            last_review: (now, Duration::ZERO),
+            reviewed: upstream.check_publication().await??,
+            unreached: None,
+            catch_up: None,
+        })
+    }
+
+    fn writer(&mut self) -> Result<&mut PositionWriter> {
+        self.lead.as_mut().map(|(writer, _)| &mut **writer).ok_or_else(|| Error::internal("a job writes no position"))
+    }
+
+    /// Waits until all that was sent has committed.
+    async fn flush(&mut self) -> Result<()> {
+        let Some((writer, _)) = &mut self.lead else { return Ok(()) };
+        writer.flush().await
+    }
+
+    /// With the shapes that the last review has found.
+    fn take_pending(&mut self) -> Option<Prepared> {
+        let mut pending = self.pending.take()?;
+        for table in &mut pending.tables {
+            self.tables.get(&table.shape.oid).into_iter().for_each(|known| table.shape = known.table.shape.clone());
+        }
+        Some(pending)
+    }
+
+    /// Whether its shape is the one that the catalog has for it, and not one that a job is to give it.
+    fn is_saved(&self, table: &Followed) -> bool {
+        let lineage = table.relation.lineage;
+        self.pending.iter().flat_map(|it| &it.tables).all(|it| it.relation.lineage != lineage)
+            && self.lead.as_ref().is_some_and(|(_, jobs)| !jobs.has(lineage))
+    }
+
+    async fn run(&mut self) -> Result<Infallible, End> {
+        let Worker { task, claim, .. } = self.on;
+        self.review().await?;
+        let is_behind = task.current(&task.node.known_catalog())?.is_behind;
+        self.catch_up = is_behind.then(|| CatchUp::to((self.reviewed.log_end, self.last_review.0)));
         loop {
             tokio::select! {
                 biased;
                 event = self.events.next() => match event {
-                    Ok(event) => self.take(event).await?,
-                    Err(error) => return Err(review::pass_over(self.task, self.writer, error).await.into()),
+                    Ok(event) => {
+                        if self.take(event).await? && (self.is_full() || Instant::now() >= self.next_turn) {
+                            Box::pin(self.turn()).await?;
+                        }
+                    }
+                    Err(error) => return Err(review::pass_over(task, claim, error).await.into()),
                 },
                 () = sleep_until(self.next_turn) => self.turn().await?,
             }
         }
     }
 
-    async fn take(&mut self, event: Event) -> Result<(), End> {
+    /// Says whether a write may have become due.
+    async fn take(&mut self, event: Event) -> Result<bool, End> {
         match event {
-            Event::Data(data) => return self.take_message(pgoutput::parse(&data)?).await,
+            Event::Data(data) => return self.take_message(pgoutput::parse(&data)?).await.map(|()| false),
             Event::Begin { commit, time_micros, xid } => {
-                self.open_transaction = Some(xid);
+                self.open_transaction = Some((xid, commit));
                 if commit >= self.reviewed.log_end || !self.reviewed.has_ended(xid) {
                     self.unreviewed.push(xid);
                 }
                 let since_epoch = EPOCH + Duration::from_micros(time_micros.max(0) as u64);
-                self.unsent_since.get_or_insert(SystemTime::UNIX_EPOCH + since_epoch);
-                return Ok(());
+                if commit >= self.start {
+                    self.unsent_since.get_or_insert(SystemTime::UNIX_EPOCH + since_epoch);
+                }
+                return Ok(false);
             }
             Event::Commit { end, time_micros, .. } => {
-                (self.open_transaction, self.received) = (None, end);
-                self.last_commit = Commit::new(end, time_micros);
+                (self.open_transaction, self.received) = (None, self.received.max(end));
+                if end > self.start {
+                    self.last_commit = Commit::new(end, time_micros);
+                }
                 self.next_turn = self.next_turn.min(self.last_turn + WRITE_SPACING);
             }
             Event::Reached(end) if self.open_transaction.is_none() => {
                 self.received = self.received.max(end);
+                if self.pending.is_some() {
+                    self.next_turn = self.next_turn.min(self.last_turn + WRITE_SPACING);
+                }
             }
             _ => {}
         }
-        if self.is_full() || Instant::now() >= self.next_turn { Box::pin(self.turn()).await } else { Ok(()) }
+        Ok(true)
     }
 
     async fn take_message(&mut self, message: Message<'_>) -> Result<(), End> {
@@ -237,9 +344,13 @@ impl Stream<'_> {
                 self.tables.get_mut(&layout.table).into_iter().for_each(TableChanges::forget_layout);
                 self.layouts.announce(layout);
             }
-            Message::Truncate(oids) => {
+            Message::Truncate(mut oids) => {
                 self.layouts.note_truncation();
-                if oids.iter().any(|oid| self.tables.contains_key(oid)) {
+                let lacks_it = |table: &TableChanges| {
+                    self.open_transaction.is_some_and(|(xid, commit)| !table.start.has(commit, xid))
+                };
+                oids.retain(|oid| self.tables.get(oid).is_some_and(lacks_it));
+                if !oids.is_empty() {
                     Box::pin(self.truncate(&oids)).await?;
                 }
             }
@@ -250,10 +361,16 @@ impl Stream<'_> {
 
     async fn take_change(&mut self, oid: Oid, change: &Change<'_>) -> Result<(), End> {
         let partition = self.layouts.note_change(oid);
+        let Some(((open, commit), table)) = self.open_transaction.zip(self.tables.get_mut(&oid)) else { return Ok(()) };
+        if table.start.has(commit, open) {
+            // Its later changes are not announced again.
+            partition.and_then(|it| self.layouts.of(it)).into_iter().for_each(|it| _ = table.set_partition(it));
+            return Ok(());
+        }
         if partition.is_some() || self.tables.get(&oid).is_some_and(|table| !table.knows_layout()) {
             Box::pin(self.check_layout(oid, partition)).await?;
         }
-        let (Some(table), Some(open)) = (self.tables.get_mut(&oid), self.open_transaction) else { return Ok(()) };
+        let Some(table) = self.tables.get_mut(&oid) else { return Ok(()) };
         let bytes_before = table.rows.size_bytes();
         let outcome =
             table.check_labels(change, |xid| self.reviewed.is_since(open, xid)).and_then(|()| table.push(change));
@@ -272,8 +389,8 @@ impl Stream<'_> {
     /// Does what is due. Within a transaction, nothing is sent.
     async fn turn(&mut self) -> Result<(), End> {
         let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
-        let is_due = if self.widening.is_pending() {
-            self.received >= self.widened_by
+        let is_due = if let Some(pending) = &self.pending {
+            self.received >= pending.start.until.max(pending.start.since).max(self.start)
         } else {
             self.received > self.sent.0 && is_due
         };
@@ -289,6 +406,12 @@ impl Stream<'_> {
         }
         self.end_standstill().await?;
         self.confirm_and_report()?;
+        if self.staged.is_none()
+            && self.pending.is_none()
+            && self.lead.as_ref().is_some_and(|(_, it)| it.has_one_ended())
+        {
+            return Err(End::Again);
+        }
         let is_idle = self.in_flight.is_empty() && self.unsent_since.is_none() && self.catch_up.is_none();
         self.last_turn = Instant::now();
         self.next_turn = self.last_turn + if is_idle { IDLE_TURN_SPACING } else { WRITE_SPACING };
@@ -297,19 +420,19 @@ impl Stream<'_> {
 
     /// Lets our tables be read beside others again, if they have caught up.
     async fn end_standstill(&mut self) -> Result<()> {
-        let is_all_sent = self.unsent_since.is_none() && !self.widening.is_pending();
+        let is_all_sent = self.unsent_since.is_none() && self.pending.is_none();
         let written = if is_all_sent { self.received } else { self.sent.0 };
         let latest = (self.reviewed.log_end, self.last_review.0);
         if self.catch_up.take_if(|rounds| rounds.is_done(written, latest, Instant::now())).is_none() {
             return Ok(());
         }
-        self.writer.flush().await?;
-        self.writer.confirm_claim().await?;
+        self.flush().await?;
+        self.on.claim.confirm().await?;
         let go_on = |_: &mut _, source: &mut sql::Connector| {
             source.is_behind = false;
             Ok(())
         };
-        self.task.alter(go_on).await
+        self.on.task.alter(go_on).await
     }
 
     fn is_reviewed(&self) -> bool {
@@ -323,14 +446,17 @@ impl Stream<'_> {
     async fn send(&mut self) -> Result<(), End> {
         let position = history::position(self.received, self.last_commit);
         let batches = self.take_batches().await?;
-        if self.staged.is_some() || self.widening.is_pending() || batches.iter().any(expired::may_leave_negative) {
+        if self.staged.is_some() || self.pending.is_some() || batches.iter().any(expired::may_leave_negative) {
             let staged = self.stage(batches).await?;
             self.finish_part().await?;
             self.staged = None;
-            std::mem::take(&mut self.widening).publish(self.task, self.writer, position, &staged, |_| Ok(())).await?;
+            self.take_pending()
+                .unwrap_or_default()
+                .publish(self.on.task, self.writer()?, position, &staged, |_| Ok(()))
+                .await?;
             self.has_staged_backlog = false;
         } else {
-            self.writer.send(position, &batches).await?;
+            self.writer()?.send(position, &batches).await?;
         }
         self.sent = (self.received, Instant::now());
         let rows = std::mem::take(&mut self.unsent_rows);
@@ -339,9 +465,10 @@ impl Stream<'_> {
     }
 
     fn confirm_and_report(&mut self) -> Result<()> {
-        self.writer.take_answers()?;
-        let committed = Lsn(self.writer.committed().map_or(0, |(position, _)| position.offset));
-        self.events.confirm(committed);
+        let Some((writer, jobs)) = &mut self.lead else { return Ok(()) };
+        writer.take_answers()?;
+        let committed = Lsn(writer.committed().map_or(0, |(position, _)| position.offset));
+        self.events.confirm(jobs.confirmable(committed));
         let mut records = 0;
         while let Some((.., rows)) = self.in_flight.pop_front_if(|(position, ..)| *position <= committed) {
             records += rows;
@@ -351,9 +478,9 @@ impl Stream<'_> {
         let behind_since = waiting.into_iter().flatten().min();
         let progress = Progress { state: "running", position: committed.to_string(), behind_since, records };
         if committed > self.start || behind_since.is_none() {
-            self.task.report(progress);
+            self.on.task.report(progress);
         } else {
-            self.task.report_attempt(progress);
+            self.on.task.report_attempt(progress);
         }
         Ok(())
     }
@@ -365,13 +492,13 @@ impl Stream<'_> {
 
     /// Adds `batches` to the staged write, which it begins if there is none.
     async fn stage(&mut self, batches: Batches) -> Result<Arc<StagedWrite>> {
-        self.has_staged_backlog |= self.widening.is_pending() && self.received < self.widened_by;
+        self.has_staged_backlog |= self.pending.as_ref().is_some_and(|it| self.received < it.start.until);
         let staged = if let Some(staged) = &self.staged {
             staged.clone()
         } else {
-            self.writer.flush().await?;
+            self.flush().await?;
             let tables = Vec::from_iter(self.tables.values().map(|table| table.table.relation.id));
-            self.staged.insert(Arc::new(self.task.node.stage(&tables, self.task.permission()).await?)).clone()
+            self.staged.insert(Arc::new(self.on.task.node.stage(&tables, self.on.task.permission()).await?)).clone()
         };
         self.finish_part().await?;
         if !batches.is_empty() {
@@ -422,23 +549,24 @@ impl Stream<'_> {
         Ok(batches)
     }
 
-    async fn check_filters(&mut self) -> Result<()> {
-        for filter in self.filters.values_mut() {
-            match filter.has_been_lifted(&self.upstream).await {
+    async fn check_filters(&mut self) -> Result<(), End> {
+        let mut lifted = Vec::new();
+        for (&oid, filter) in &mut self.filters {
+            match filter.has_been_lifted(self.on.upstream).await {
                 Ok(false) => {}
-                Ok(true) => {
-                    return Err(
-                        review::reload(self.task, self.writer, "the log has a row that its filter refuses").await
-                    );
-                }
-                Err(error) => return Err(review::pass_over(self.task, self.writer, error).await),
+                Ok(true) => lifted.push(oid),
+                Err(error) if is_about_a_value(&error) => lifted.push(oid),
+                Err(error) => return Err(error.into()),
             }
+        }
+        for oid in lifted {
+            self.lose(oid, Loss::Republished("the log has a row that its filter refuses".to_owned())).await?;
         }
         Ok(())
     }
 
     /// Adds `rows` to `batches`, once they have been compared with what our table has.
-    async fn fill(&mut self, oid: Oid, mut rows: Unfilled, batches: &mut Batches) -> Result<()> {
+    async fn fill(&mut self, oid: Oid, mut rows: Unfilled, batches: &mut Batches) -> Result<(), End> {
         let mut before = self.read_written().await?;
         if !rows.new_keys.is_empty() && rows.has_clash(&before).await? {
             return self.lose(oid, Loss::Stop(KEYS_CLASH.to_owned())).await;
@@ -463,11 +591,11 @@ impl Stream<'_> {
 
     /// Our tables with all that has been sent or staged.
     async fn read_written(&mut self) -> Result<Arc<Reading>> {
-        self.writer.flush().await?;
+        self.flush().await?;
         self.finish_part().await?;
         match &self.staged {
             Some(staged) => staged.read().await.map(Arc::new),
-            None => self.task.node.read(None).await,
+            None => self.on.task.node.read(None).await,
         }
     }
 
@@ -487,48 +615,65 @@ impl Stream<'_> {
         if let Some(layout) = partition.and_then(|partition| self.layouts.of(partition)) {
             outcome = outcome.and(table.set_partition(layout));
         }
-        if let Some((partition, open)) = partition.zip(self.open_transaction) {
+        if let Some((partition, (open, _))) = partition.zip(self.open_transaction) {
             outcome = outcome.and(table.check_partition(partition, |xid| self.reviewed.is_since(open, xid)));
         }
         let Err(loss) = outcome else { return Ok(()) };
-        Ok(self.lose(oid, loss).await?)
+        self.lose(oid, loss).await
     }
 
     /// Compares the upstream's catalog with what we know of it.
     async fn review(&mut self) -> Result<(), End> {
-        let began = Instant::now();
-        self.reviewed = self.upstream.horizon_after(&self.unreviewed).await?.map_err(Failure::Stop)?;
+        let (Worker { task, upstream, claim, .. }, began) = (self.on, Instant::now());
+        self.reviewed = upstream.horizon_after(&self.unreviewed).await?.map_err(Failure::Stop)?;
         self.unreviewed.clear();
         self.filters.values_mut().for_each(|filter| filter.note_review(self.reviewed.log_end));
-        let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
-        let findings = review::compare(self.task, &self.upstream, self.writer, &known).await?;
+        let Some((_, jobs)) = &self.lead else { return self.review_own().await };
+        let known = self.tables.values().map(|it| Known { table: &it.table, is_saved: self.is_saved(&it.table) });
+        let others = Vec::from_iter(jobs.tables().filter(|it| !self.tables.contains_key(&it.shape.oid)));
+        let mut findings = review::compare(task, upstream, claim, &Vec::from_iter(known), &others).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
         if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
-            && !self.upstream.slot(&slot_name(self.task.connector.id)).await?.is_some_and(|slot| slot.is_active)
+            && !upstream.slot(&slot_name(task.connector.id)).await?.is_some_and(|slot| slot.is_active)
         {
             return Err(Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication").into());
         }
         self.unreached.get_or_insert((self.reviewed.log_end, SystemTime::now()));
         self.last_review = (Instant::now(), began.elapsed());
-        if !findings.widened.is_empty() {
-            return Err(End::Widened);
-        }
         findings.stopped.iter().for_each(|oid| _ = self.tables.remove(oid));
-        for shape in findings.harmless {
+        for shape in findings.harmless.iter().filter_map(|oid| findings.shapes.remove(oid)) {
             self.tables.entry(shape.oid).and_modify(|known| known.table.shape = shape);
+        }
+        let Some((_, jobs)) = &mut self.lead else { return Ok(()) };
+        findings.lost.iter().for_each(|table| jobs.cancel(*table));
+        if !findings.migrated.is_empty() || !findings.lost.is_empty() {
+            return Err(End::Again);
+        }
+        // What can wait does not throw away what has been staged.
+        let source = task.current(&task.node.known_catalog())?.clone();
+        let has_work =
+            jobs.has_newcomer(&source, &findings.members) || source.unsettled.keys().any(|it| !jobs.has(*it));
+        if has_work && self.pending.is_none() && self.staged.is_none() { Err(End::Again) } else { Ok(()) }
+    }
+
+    /// A job's part of a review. The rest is done once the source's own stream has its tables.
+    async fn review_own(&mut self) -> Result<(), End> {
+        for shape in self.on.upstream.shapes(&Vec::from_iter(self.tables.keys().copied())).await? {
+            let Some(TableChanges { table, .. }) = self.tables.get_mut(&shape.oid) else { continue };
+            if table.shape != shape && table.shape.drift(&shape) != Drift::Harmless {
+                return Err(End::Again);
+            }
+            table.shape = shape;
         }
         Ok(())
     }
 
     /// No later position is written until this has committed, so no reader sees the table fall behind the others.
-    async fn lose(&mut self, oid: Oid, loss: Loss) -> Result<()> {
-        match (loss, self.tables.remove(&oid)) {
-            (Loss::Reload(why), _) => Err(review::reload(self.task, self.writer, &why).await),
-            (Loss::Stop(why), Some(TableChanges { table, .. })) => {
-                self.writer.confirm_claim().await?;
-                table.stop_for(self.task, &why).await
-            }
-            (Loss::Stop(_), None) => Ok(()),
-        }
+    async fn lose(&mut self, oid: Oid, loss: Loss) -> Result<(), End> {
+        let Some(TableChanges { table, .. }) = self.tables.remove(&oid) else { return Ok(()) };
+        let goes_on = matches!(loss, Loss::Stop(_)) && self.is_saved(&table);
+        review::lose(self.on.task, self.on.claim, &[table], &loss).await?;
+        self.lead.iter_mut().for_each(|(_, jobs)| jobs.cancel(oid));
+        if goes_on { Ok(()) } else { Err(End::Again) }
     }
 }

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use node::Node;
+use repr::RelationId;
 use sql::{
     Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
     SqlType, Unreadable, Zone, quote_literal,
 };
 
+use super::drift::Loss;
 use super::shape::{Enum, Shape};
+use crate::migration::{current, unsettle};
 use crate::options::invalid;
 use crate::statements::{apply, parse_change};
 use crate::task::Task;
@@ -30,11 +33,7 @@ pub struct Followed {
 impl Followed {
     /// All of a source's tables, those that have stopped too.
     pub fn all(catalog: &Catalog, source: &Connector) -> Result<Vec<Self>> {
-        let followed = |relation: &Arc<Relation>| {
-            let note = source.notes.get(&note_name(relation)).map_or("", String::as_str);
-            Ok(Self { relation: relation.clone(), shape: serde_json::from_str(note).map_err(Error::internal)? })
-        };
-        source.tables().iter().filter_map(|table| catalog.current(*table)).map(followed).collect()
+        source.tables().iter().filter_map(|table| catalog.current(*table)).map(|it| Self::saved(source, it)).collect()
     }
 
     /// Those that have not.
@@ -47,14 +46,86 @@ impl Followed {
     }
 
     /// Adds a table for `shape` to `source`.
-    pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<()> {
+    pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<Self> {
         let zone = source.notes.get(ZONE).map(|name| Zone::parse(name)).transpose()?.unwrap_or_default();
         let relation = create_table(catalog, &source.name, shape, expires_at(source)?, &zone)?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
         let table = Self { relation, shape: shape.clone() };
         shape.flaw().iter().for_each(|why| table.stop(source, why));
-        table.save(source)
+        table.save(source).map(|()| table)
+    }
+
+    /// Has `source` copy the table of this `shape` while it goes on with the others. Gives our table for it, which may be one that
+    /// exists, or one that has stopped following a table of the same name.
+    pub fn add(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<RelationId> {
+        let all = Self::all(catalog, source)?;
+        let is_stopped = |table: &Self| source.why_stopped(table.relation.lineage).is_some();
+        let namesake = || all.iter().find(|it| is_stopped(it) && it.shape.sql_name() == shape.sql_name());
+        let table = match all.iter().find(|it| it.shape.oid == shape.oid).or_else(namesake) {
+            Some(table) if !is_stopped(table) && source.unsettled.contains_key(&table.relation.lineage) => {
+                return Ok(table.relation.lineage);
+            }
+            Some(table) => {
+                table.revive(source);
+                table.clone()
+            }
+            None => Self::create(catalog, source, shape)?,
+        };
+        table.lose(catalog, source, &Loss::Republished(format!("{} is to be copied", shape.sql_name())))?;
+        Ok(table.relation.lineage)
+    }
+
+    /// If it has stopped, it waits for a snapshot instead.
+    pub fn revive(&self, source: &mut Connector) {
+        if source.why_stopped(self.relation.lineage).is_some() {
+            source.unreadable.insert(self.relation.lineage, Unreadable::Loading);
+        }
+    }
+
+    /// Stops it, or has it copied again.
+    pub fn lose(&self, catalog: &Catalog, source: &mut Connector, loss: &Loss) -> Result<()> {
+        let lineage = self.relation.lineage;
+        let Some(relation) = catalog.current(lineage).filter(|_| source.why_stopped(lineage).is_none()) else {
+            return Ok(());
+        };
+        // This one may be a successor that is given up.
+        let mut saved = Self::saved(source, relation)?;
+        match loss {
+            Loss::Stop(why) => saved.stop(source, why),
+            Loss::Reload(why) => _ = unsettle(source, lineage, why),
+            Loss::Republished(why) => {
+                unsettle(source, lineage, why);
+                saved.shape.require_slot();
+            }
+        }
+        saved.save(source)
+    }
+
+    fn saved(source: &Connector, relation: &Arc<Relation>) -> Result<Self> {
+        let note = source.notes.get(&note_name(relation)).map_or("", String::as_str);
+        Ok(Self { relation: relation.clone(), shape: serde_json::from_str(note).map_err(Error::internal)? })
+    }
+
+    /// Saves `all` of a source's tables under the names that they and their columns have now.
+    pub fn save_all(catalog: &Catalog, source: &mut Connector, all: Vec<Self>) -> Result<()> {
+        source.notes.retain(|name, _| !name.starts_with(NOTE_PREFIX));
+        for Self { relation, shape } in all {
+            Self { relation: current(catalog, relation.lineage)?, shape }.save(source)?;
+        }
+        stored_as_text(catalog, source).map(|found| source.stored_as_text = found)
+    }
+
+    /// It only stops if something is made from it.
+    pub fn drop_or_stop(&self, catalog: &mut Catalog, source: &mut Connector, why: &str) -> Result<()> {
+        self.stop(source, why);
+        *catalog = catalog.with_connector(source.clone())?;
+        let relation = current(catalog, self.relation.lineage)?;
+        if apply(catalog, &format!("DROP TABLE {}", relation.qualified.sql())).is_ok() {
+            source.clone_from(catalog.connector_by_id(source.id).ok_or_else(|| Error::internal("a source is gone"))?);
+            source.notes.remove(&note_name(&relation));
+        }
+        Ok(())
     }
 
     pub fn save(&self, source: &mut Connector) -> Result<()> {
@@ -62,24 +133,17 @@ impl Followed {
         Ok(())
     }
 
-    /// Commits [`Self::stop`].
-    pub async fn stop_for(&self, task: &Task, why: &str) -> Result<()> {
-        let stop = |_: &mut Catalog, source: &mut Connector| {
-            self.stop(source, why);
-            Ok(())
-        };
-        task.alter(stop).await
-    }
-
     /// Has every read of it fail from now on.
     pub fn stop(&self, source: &mut Connector, why: &str) {
         let (ours, theirs) = (&self.relation, &self.shape);
         let message = format!("table \"{}\" no longer follows {}.{}: {why}", ours.name, theirs.schema, theirs.name);
         let hint = format!(
-            "ALTER SOURCE {} RELOAD copies it again. If its columns or its key differ now, DROP TABLE {} first.",
+            "Once that is mended, ALTER SOURCE {} ADD TABLE {} copies it again. Or DROP TABLE {}.",
             QualifiedName::new("", &source.name).sql(),
+            QualifiedName::new(&theirs.schema, &theirs.name).sql(),
             ours.qualified.sql()
         );
+        source.unsettled.remove(&ours.lineage);
         source.unreadable.insert(ours.lineage, Unreadable::Stopped(Error::new(TABLE_STOPPED, message).with_hint(hint)));
     }
 }
@@ -87,37 +151,32 @@ impl Followed {
 /// The first release followed the table in which sinks keep their times, which no source can. A copy that is in use stops instead.
 pub async fn drop_copies_of_sinks_table(task: &Task) -> Result<()> {
     for table in Followed::running(task)?.iter().filter(|table| table.shape.name == "deltrie_sinks") {
-        let drop_it = |catalog: &mut Catalog, source: &mut Connector| {
-            table.stop(source, "that belongs to sinks, so drop this copy");
-            *catalog = catalog.with_connector(source.clone())?;
-            if apply(catalog, &format!("DROP TABLE {}", table.relation.qualified.sql())).is_ok() {
-                source.clone_from(task.current(catalog)?);
-            }
-            Ok(())
-        };
-        task.alter(drop_it).await?;
+        task.alter(|catalog, source| table.drop_or_stop(catalog, source, "that belongs to sinks, so drop this copy"))
+            .await?;
     }
     Ok(())
 }
 
-/// Tells the catalog which of our `TEXT` columns stand for stored types, as those of a source that an earlier release made do.
-pub async fn note_stored_as_text(node: &Node, source: u64) -> Result<()> {
-    let find = |catalog: &Catalog, source: &Connector| {
-        let mut found = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for Followed { relation, shape } in Followed::all(catalog, source)? {
-            for (position, (field, column)) in relation.schema.fields().iter().zip(&shape.columns).enumerate() {
-                if SqlType::of_field(field) == SqlType::Text
-                    && let Some(stored) = column.stored_type_name(shape.key().contains(&position))
-                {
-                    found.entry(relation.qualified.name.clone()).or_default().insert(column.name.clone(), stored);
-                }
+/// Which of our `TEXT` columns stand for stored types, as those of a source that an earlier release made do.
+pub fn stored_as_text(catalog: &Catalog, source: &Connector) -> Result<BTreeMap<String, BTreeMap<String, String>>> {
+    let mut found = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for Followed { relation, shape } in Followed::all(catalog, source)? {
+        for (position, (field, column)) in relation.schema.fields().iter().zip(&shape.columns).enumerate() {
+            if SqlType::of_field(field) == SqlType::Text
+                && let Some(stored) = column.stored_type_name(shape.key().contains(&position))
+            {
+                found.entry(relation.qualified.name.clone()).or_default().insert(field.name().clone(), stored);
             }
         }
-        Ok::<_, Error>(found)
-    };
+    }
+    Ok(found)
+}
+
+/// Tells the catalog of [those](stored_as_text).
+pub async fn note_stored_as_text(node: &Node, source: u64) -> Result<()> {
     let noted = |catalog: &Catalog| {
         let Some(source) = catalog.connector_by_id(source) else { return Ok(None) };
-        let stored_as_text = find(catalog, source)?;
+        let stored_as_text = stored_as_text(catalog, source)?;
         let is_new = stored_as_text != source.stored_as_text;
         is_new.then(|| catalog.with_connector(Connector { stored_as_text, ..Connector::clone(source) })).transpose()
     };
@@ -135,7 +194,11 @@ pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
     }
 }
 
-/// It gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
+/// A table gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
+pub fn table_names(shape: &Shape) -> [String; 2] {
+    [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)]
+}
+
 /// Its rows expire if it has all the columns that `expires_at` names.
 pub fn create_table(
     catalog: &mut Catalog,
@@ -144,8 +207,7 @@ pub fn create_table(
     expires_at: Option<&str>,
     zone: &Zone,
 ) -> Result<Arc<Relation>> {
-    let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
-    let [plain, prefixed] = names.map(|name| QualifiedName::new(schema, &name));
+    let [plain, prefixed] = table_names(shape).map(|name| QualifiedName::new(schema, &name));
     let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
     let statement = format!("CREATE TABLE {} {}", name.sql(), shape.definition(schema));
     let expiring = expires_at.map(|text| format!("{statement} WITH ({EXPIRES_AT} = {})", quote_literal(text)));

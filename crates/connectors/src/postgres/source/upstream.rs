@@ -32,6 +32,7 @@ pub struct Upstream {
     pub publication: String,
     /// It takes much longer to plan than to run.
     shapes: OnceCell<Statement>,
+    members: OnceCell<Statement>,
     /// With the tables that it watches.
     stamp: Mutex<Option<(BTreeSet<Oid>, Statement)>>,
 }
@@ -75,6 +76,7 @@ impl Upstream {
             client: server.connect().await?,
             publication: options.require("publication")?.to_owned(),
             shapes: OnceCell::new(),
+            members: OnceCell::new(),
             stamp: Mutex::default(),
         };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
@@ -131,7 +133,7 @@ impl Upstream {
         in_time(async { ask.await.map_err(|error| describe(&error)) }).await
     }
 
-    async fn ask_for_one(&self, query: &str, name: &str) -> Result<Row> {
+    pub async fn ask_for_one(&self, query: &str, name: &str) -> Result<Row> {
         self.ask(query, name).await?.pop().ok_or_else(|| Error::internal("PostgreSQL has given no row"))
     }
 
@@ -258,6 +260,15 @@ impl Upstream {
         };
         let rows = in_time(async { rows.await.map_err(|error| describe(&error)) }).await?;
         rows.iter().map(|row| serde_json::from_str(row.get(0)).map_err(Error::internal)).collect()
+    }
+
+    pub async fn members(&self) -> Result<super::review::Members> {
+        let rows = async {
+            let prepare = || self.client.prepare_typed(include_str!("members.sql"), &[Type::TEXT]);
+            self.client.query(self.members.get_or_try_init(prepare).await?, &[&self.publication]).await
+        };
+        let rows = in_time(async { rows.await.map_err(|error| describe(&error)) }).await?;
+        Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
     }
 
     pub async fn slot(&self, name: &str) -> Result<Option<Slot>> {

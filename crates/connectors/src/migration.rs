@@ -1,0 +1,178 @@
+//! Gives a source's tables the names, columns and keys that the upstream's have now, whatever system that is.
+//!
+//! Names change at once, which no view notices. Anything else gives a table a successor, which nobody sees while the source
+//! writes to it. Successors take their places in the tick that publishes those writes. So a column never shows with values that it
+//! did not have upstream.
+
+use std::sync::Arc;
+
+use repr::RelationId;
+use session::rewrite::{Filling, Successors};
+use sql::{
+    Alter, Catalog, Connector, ConstraintKind, Error, QualifiedName, Relation, Result, SqlState, Unsettled,
+    quote_identifier, quote_literal,
+};
+
+use crate::statements::parse_change;
+use crate::task::Task;
+
+/// How an unsettled table's reason begins once a copy has failed.
+pub const COPY_FAILED: &str = "the copy of a table has failed, and is tried again";
+
+/// What one of our tables is to be like.
+pub struct Target {
+    /// Its lineage.
+    pub table: RelationId,
+    pub columns: Vec<TargetColumn>,
+    /// Positions among those.
+    pub key: Vec<usize>,
+}
+
+pub struct TargetColumn {
+    pub name: String,
+    /// Its position in our table, unless it is new.
+    pub was: Option<usize>,
+    /// In SQL. `None` if it keeps the one that it has.
+    pub new_type: Option<String>,
+    /// A new column's value in the older rows.
+    pub older_value: Option<String>,
+}
+
+impl Target {
+    /// Renames the columns that stay, and fails if the rest could not be done.
+    pub fn begin(&self, catalog: &mut Catalog) -> Result<()> {
+        for (column, position) in self.columns.iter().filter_map(|column| Some((column, column.was?))) {
+            let table = current(catalog, self.table)?;
+            let mut rename = |old: &str, new: &str| {
+                alter(catalog, &table, &format!("RENAME COLUMN {} TO {}", quote_identifier(old), quote_identifier(new)))
+            };
+            let name = table.schema.field(position).name();
+            if *name != column.name {
+                let is_taken = |name: &str| table.schema.index_of(name).is_ok();
+                if is_taken(&column.name) {
+                    let is_wanted = |name: &str| self.columns.iter().any(|it| it.name == name);
+                    rename(&column.name, &aside(&column.name, |name| is_taken(name) || is_wanted(name)))?;
+                }
+                rename(name, &column.name)?;
+            }
+        }
+        self.statement(catalog)?.map_or(Ok(()), |statement| catalog.follow(&statement).map(drop))
+    }
+
+    /// Whether our table as it is can go on taking the upstream's rows, without their last columns.
+    pub fn only_adds_to(&self, table: &Relation) -> bool {
+        let is_kept = |at: usize| self.columns.get(at).is_some_and(|it| it.was == Some(at) && it.new_type.is_none());
+        (0..table.schema.fields().len()).all(is_kept)
+    }
+
+    /// What is left to do after [`Self::begin`].
+    fn statement(&self, catalog: &Catalog) -> Result<Option<Alter>> {
+        let table = current(catalog, self.table)?;
+        // A new column can only come last.
+        if !self.columns.iter().map(|column| column.was.unwrap_or(usize::MAX)).is_sorted() {
+            return Err(Error::new(SqlState::INVALID_DEFINITION, "its columns are in another order now"));
+        }
+        let name = |position: usize| quote_identifier(table.schema.field(position).name());
+        let stays = |position: &usize| self.columns.iter().any(|column| column.was == Some(*position));
+        let mut actions = Vec::new();
+        let primary = table.constraints().iter().find(|it| it.kind == ConstraintKind::PrimaryKey);
+        let old_key = primary.and(table.layout.as_ref()).map_or(&[][..], |layout| &layout.key);
+        let has_other_key = !self.key.iter().map(|&at| self.columns[at].was).eq(old_key.iter().copied().map(Some));
+        if let Some(primary) = primary.filter(|_| has_other_key) {
+            actions.push(format!("DROP CONSTRAINT {}", quote_identifier(&primary.name)));
+            actions.extend(old_key.iter().copied().filter(stays).map(|at| format!("ALTER {} DROP NOT NULL", name(at))));
+        }
+        let dropped = (0..table.schema.fields().len()).filter(|position| !stays(position));
+        actions.extend(dropped.map(|position| format!("DROP COLUMN {}", name(position))));
+        for column in &self.columns {
+            let (name, Some(new_type)) = (quote_identifier(&column.name), &column.new_type) else { continue };
+            let older_value = column.older_value.as_deref().map_or_else(|| "NULL".to_owned(), quote_literal);
+            actions.push(match column.was {
+                Some(_) => format!("ALTER COLUMN {name} DROP DEFAULT, ALTER COLUMN {name} TYPE {new_type}"),
+                None => format!("ADD COLUMN {name} {new_type} DEFAULT {older_value}"),
+            });
+        }
+        if has_other_key && !self.key.is_empty() {
+            let names = Vec::from_iter(self.key.iter().map(|&at| quote_identifier(&self.columns[at].name)));
+            actions.push(format!("ADD PRIMARY KEY ({})", names.join(", ")));
+        }
+        let text = format!("ALTER TABLE {} {}", table.qualified.sql(), actions.join(", "));
+        (!actions.is_empty()).then(|| parse_change(&text)).transpose()
+    }
+}
+
+/// Gives each table the first of its `wanted` names that no running table keeps. A stopped one makes way.
+pub fn rename_tables(catalog: &mut Catalog, source: &Connector, wanted: &[(RelationId, [String; 2])]) -> Result<()> {
+    let holder = |catalog: &Catalog, name: &str| {
+        catalog.relation(&QualifiedName::new(&source.name, name).to_string()).ok().cloned()
+    };
+    let rename = |catalog: &mut Catalog, table: &Relation, name: &str| {
+        alter(catalog, table, &format!("RENAME TO {}", quote_identifier(name)))
+    };
+    for (done, (table, names)) in wanted.iter().enumerate() {
+        let makes_way = |it: &Relation| {
+            source.why_stopped(it.lineage).is_some() || wanted[done..].iter().any(|(other, _)| *other == it.lineage)
+        };
+        let Some(name) = names.iter().find(|name| holder(catalog, name).is_none_or(|it| makes_way(&it))) else {
+            continue;
+        };
+        if let Some(other) = holder(catalog, name) {
+            let free = aside(name, |name| holder(catalog, name).is_some());
+            rename(catalog, &other, &free)?;
+        }
+        rename(catalog, &*current(catalog, *table)?, name)?;
+    }
+    Ok(())
+}
+
+/// For what must give up `name`.
+fn aside(name: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    // A name has at most 63 bytes.
+    let stem = &name[..name.floor_char_boundary(48)];
+    (1..).map(|number| format!("{stem}_former_{number}")).find(|name| !is_taken(name)).unwrap_or_default()
+}
+
+fn alter(catalog: &mut Catalog, table: &Relation, action: &str) -> Result<()> {
+    let altered = catalog.follow(&parse_change(&format!("ALTER TABLE {} {action}", table.qualified.sql()))?)?;
+    altered.catalog.into_iter().for_each(|changed| *catalog = changed);
+    Ok(())
+}
+
+pub fn current(catalog: &Catalog, table: RelationId) -> Result<Arc<Relation>> {
+    catalog.current(table).cloned().ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "a source's table is gone"))
+}
+
+/// Notes that `table` must be copied, unless the work on it that is under way is published.
+pub fn unsettle<'a>(source: &'a mut Connector, table: RelationId, why: &str) -> &'a mut Unsettled {
+    source.unsettled.entry(table).or_insert_with(|| Unsettled { why: why.to_owned(), is_behind: false })
+}
+
+/// The next versions of some tables, and of all that is made from them. Dropping it gives them up.
+#[derive(Default)]
+pub struct Migration(Option<Successors>);
+
+impl Migration {
+    /// Stages, fills and builds them. Each of the `targets` has [begun](Target::begin).
+    pub async fn prepare(task: &Task, targets: Vec<(Target, Filling)>) -> Result<Self> {
+        let (catalog, mut statements) = (task.node.known_catalog(), Vec::new());
+        for (target, filling) in targets {
+            statements.extend(target.statement(&catalog)?.map(|statement| (statement, filling)));
+        }
+        if statements.is_empty() {
+            return Ok(Self(None));
+        }
+        task.frontend.prepare_successors(statements, Catalog::follow, task.permission()).await.map(Some).map(Self)
+    }
+
+    /// The version of `table` to write to.
+    pub fn version(&self, catalog: &Catalog, table: RelationId) -> Result<Arc<Relation>> {
+        let successor = self.0.iter().flat_map(Successors::tables).find(|it| it.lineage == table);
+        successor.cloned().map_or_else(|| current(catalog, table), Ok)
+    }
+
+    /// `catalog` with each in the place of the present version.
+    pub fn switch(&self, catalog: Catalog) -> Result<Catalog> {
+        let Some(successors) = &self.0 else { return Ok(catalog) };
+        successors.switch(catalog, Catalog::follow)
+    }
+}

@@ -1,0 +1,356 @@
+//! Copies and rebuilds tables beside the stream, which goes on with the others.
+//!
+//! A *job* [prepares](Prepared) some tables as of a place in the log. The stream waits a moment for it. If that is not enough, the
+//! catalog first notes that they are [unsettled](sql::Unsettled), and then the stream goes on. Those that only gain columns stay
+//! with it meanwhile, and the others stand still. A long job reads the log that it has missed through a slot of its own.
+//!
+//! In the end the stream goes back to where the job has ended, and publishes its tables with a position. A job leaves nothing
+//! that lasts before that. So after a failure at any step, the tables are as they were, and the unsettled ones are copied.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use node::PositionClaim;
+use pgwire_replication::Lsn;
+use repr::RelationId;
+use session::rewrite::Filling;
+use sql::{Catalog, Connector, Error, Result};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::drift::Loss;
+use super::events::{Events, Request};
+use super::pgoutput::Oid;
+use super::refit::{Prepared, Refit, Start};
+use super::review::{self, Known};
+use super::tables::Followed;
+use super::upstream::{Upstream, in_time, slot_name};
+use super::{snapshot, stream};
+use crate::migration::{COPY_FAILED, current, unsettle};
+use crate::postgres::connect::Server;
+use crate::task::Task;
+
+/// The other tables are to stay within 2 s. The rest of that is for finding the change, and for opening the log again.
+const PATIENCE: Duration = Duration::from_millis(750);
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
+
+struct Job {
+    /// Its tables, with the shapes that they had when it began, or are to get.
+    tables: Vec<Followed>,
+    /// Those that stay with the stream meanwhile, each with the shape that it had.
+    going_on: Vec<Refit>,
+    hold: Hold,
+    outcome: AbortOnDropHandle<Result<Prepared>>,
+}
+
+/// Keeps the source's slot from moving past the log that a job will need from it.
+#[derive(Clone)]
+pub struct Hold {
+    /// The source's committed position. The slot is never past it.
+    position: Arc<AtomicU64>,
+    held: Arc<AtomicU64>,
+}
+
+impl Hold {
+    /// Holds the source's present position, and gives that.
+    pub fn renew(&self) -> Lsn {
+        // The stream must not confirm a later one before it sees this hold.
+        self.held.store(0, SeqCst);
+        let position = self.position.load(SeqCst);
+        self.held.store(position, SeqCst);
+        Lsn(position)
+    }
+
+    pub fn position(&self) -> Lsn {
+        Lsn(self.position.load(SeqCst))
+    }
+
+    fn release(&self) {
+        self.held.store(u64::MAX, SeqCst);
+    }
+}
+
+/// Dropping it gives them all up.
+#[derive(Default)]
+pub struct Jobs {
+    running: Vec<Job>,
+    position: Arc<AtomicU64>,
+    confirmed: Lsn,
+    /// The published tables that are ours, or that can't be.
+    considered: HashSet<Oid>,
+    /// Our tables at that time.
+    considered_beside: Vec<RelationId>,
+}
+
+impl Jobs {
+    /// How far the slot may move, now that the source has `committed` a position.
+    pub fn confirmable(&mut self, committed: Lsn) -> Lsn {
+        self.position.store(committed.0, SeqCst);
+        let held = self.running.iter().map(|job| Lsn(job.hold.held.load(SeqCst))).fold(committed, Lsn::min);
+        self.confirmed = self.confirmed.max(held);
+        self.confirmed
+    }
+
+    pub fn has(&self, table: RelationId) -> bool {
+        self.tables().any(|it| it.relation.lineage == table)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Followed> {
+        self.running.iter().flat_map(|job| &job.tables)
+    }
+
+    pub fn going_on(&self) -> impl Iterator<Item = &Refit> {
+        self.running.iter().flat_map(|job| &job.going_on)
+    }
+
+    pub fn has_one_ended(&self) -> bool {
+        self.running.iter().any(|job| job.outcome.is_finished())
+    }
+
+    /// Gives up the work on `table`, and on those that were to be published with it.
+    pub fn cancel(&mut self, table: Oid) {
+        self.running.retain(|job| job.tables.iter().all(|it| it.shape.oid != table));
+    }
+
+    /// Whether any of the publication's `members` that we may read has no table yet.
+    pub fn has_newcomer(&self, source: &Connector, members: &review::Members) -> bool {
+        source.tables() != self.considered_beside
+            || members.iter().any(|(id, may)| *may && !self.considered.contains(id))
+    }
+
+    /// Begins whatever the tables need at the committed `position`, and gives what is ready to be published. The stream can then
+    /// go on with that, and with the tables that no job has.
+    pub async fn arrange(&mut self, on: &Worker<'_>, position: Lsn) -> Result<Option<Prepared>> {
+        let (task, deadline) = (on.task, Instant::now() + PATIENCE);
+        self.confirmable(position);
+        loop {
+            let before = self.running.len();
+            self.begin(on).await?;
+            if self.running.len() > before {
+                while !self.running.last().is_some_and(|job| job.outcome.is_finished()) && Instant::now() < deadline {
+                    sleep(POLL_PERIOD).await;
+                }
+            }
+            let ended = self.running.iter().rposition(|job| job.outcome.is_finished());
+            let prepared = match ended.map(|ended| self.running.remove(ended)) {
+                None => None,
+                Some(job) => match job.outcome.await.map_err(Error::internal)? {
+                    Ok(prepared) => Some(prepared),
+                    Err(error) => {
+                        let why = format!("a migration has failed ({})", task.options.scrub(error));
+                        review::lose(task, on.claim, &job.tables, &Loss::Reload(why)).await?;
+                        continue;
+                    }
+                },
+            };
+            self.leave_behind(on).await?;
+            return Ok(prepared);
+        }
+    }
+
+    /// Starts a job for the tables that can be migrated, and one for those that must be copied.
+    async fn begin(&mut self, on: &Worker<'_>) -> Result<()> {
+        let Worker { task, upstream, claim, .. } = on;
+        let source = task.current(&task.node.known_catalog())?.clone();
+        let (busy, free): (Vec<_>, Vec<_>) = Followed::running(task)?
+            .into_iter()
+            .partition(|it| self.has(it.relation.lineage) || source.unsettled.contains_key(&it.relation.lineage));
+        let known = Vec::from_iter(free.iter().map(|table| Known { table, is_saved: true }));
+        let findings = review::compare(task, upstream, claim, &known, &Vec::from_iter(&busy)).await?;
+        findings.lost.iter().for_each(|table| self.cancel(*table));
+
+        let (mut migrated, mut renamed) = (Vec::new(), Vec::new());
+        for table in Followed::running(task)?.into_iter().filter(|it| !self.has(it.relation.lineage)) {
+            let Some(later) = findings.shapes.get(&table.shape.oid).cloned() else { continue };
+            let refit = Refit { table, later, is_same_table: true };
+            if findings.migrated.contains(&refit.later.oid) {
+                migrated.push(refit);
+            } else if refit.table.shape.sql_name() != refit.later.sql_name() {
+                renamed.push(refit);
+            }
+        }
+        if !migrated.is_empty() || !renamed.is_empty() {
+            claim.confirm().await?;
+            let all = [&migrated[..], &renamed].concat();
+            let begin = |catalog: &mut Catalog, source: &mut Connector| {
+                Refit::rename_all(catalog, source, &all)?;
+                Refit::begin_all(catalog, source, &migrated)
+            };
+            task.alter(begin).await?;
+        }
+        self.add_newcomers(on, &findings.members).await?;
+
+        let (catalog, running) = (task.node.known_catalog(), Followed::running(task)?);
+        let source = task.current(&catalog)?;
+        let is_unsettled = |it: &&Followed| source.unsettled.contains_key(&it.relation.lineage);
+        let copied = running.iter().filter(is_unsettled).filter(|it| !self.has(it.relation.lineage));
+        // One that waits for the upstream's open transactions must not hold up one that need not.
+        let (slow, quick): (Vec<_>, Vec<_>) = copied.cloned().partition(|it| it.shape.needs_slot());
+        for tables in [slow, quick].into_iter().filter(|tables| !tables.is_empty()) {
+            for table in &tables {
+                let why = &source.unsettled[&table.relation.lineage].why;
+                tracing::info!(source = source.name, "{why}, so its table takes a new snapshot");
+            }
+            let lineages = Vec::from_iter(tables.iter().map(|it| it.relation.lineage));
+            self.spawn(on, tables, Vec::new(), async move |helper| helper.copy(&lineages).await);
+        }
+        migrated.retain(|refit| source.why_stopped(refit.table.relation.lineage).is_none());
+        if !migrated.is_empty() {
+            let (reading, until) = (task.node.read(None).await?, upstream.end_of_visible_commits().await?);
+            for refit in &mut migrated {
+                refit.table.relation = current(&catalog, refit.table.relation.lineage)?;
+            }
+            let tables = migrated.iter().map(|refit| refit.table.clone()).collect();
+            let only_adds = |refit: &&Refit| refit.target(&source.name).only_adds_to(&refit.table.relation);
+            let going_on = migrated.iter().filter(only_adds).cloned().collect();
+            let since = Lsn(self.position.load(SeqCst));
+            self.spawn(on, tables, going_on, async move |helper| {
+                let carried = Prepared::new(&helper.task, migrated, Filling::Carried(reading));
+                let start = Start { since, seen: None, until };
+                helper.with_missed_log(since, async { Ok(Prepared { start, ..carried.await? }) }).await
+            });
+        }
+        Ok(())
+    }
+
+    /// Makes a table for each published one that has none.
+    async fn add_newcomers(&mut self, on: &Worker<'_>, members: &review::Members) -> Result<()> {
+        let Worker { task, upstream, claim, .. } = on;
+        let catalog = task.node.known_catalog();
+        let ours =
+            HashSet::<_>::from_iter(Followed::all(&catalog, task.current(&catalog)?)?.iter().map(|it| it.shape.oid));
+        let new = Vec::from_iter(members.iter().filter(|(id, may)| **may && !ours.contains(id)).map(|(id, _)| *id));
+        if !new.is_empty() {
+            let shapes = upstream.shapes(&new).await?;
+            claim.confirm().await?;
+            let add = |catalog: &mut Catalog, source: &mut Connector| {
+                for shape in &shapes {
+                    let mut trial = (catalog.clone(), source.clone());
+                    match Followed::add(&mut trial.0, &mut trial.1, shape) {
+                        Ok(_) => (*catalog, *source) = trial,
+                        Err(error) => tracing::warn!(source = source.name, %error, "a published table is left out"),
+                    }
+                }
+                Ok(())
+            };
+            task.alter(add).await?;
+        }
+        self.considered = ours.into_iter().chain(new).collect();
+        self.considered_beside = task.current(&task.node.known_catalog())?.tables().to_vec();
+        Ok(())
+    }
+
+    fn spawn<F: Future<Output = Result<Prepared>> + Send + 'static>(
+        &mut self,
+        on: &Worker,
+        tables: Vec<Followed>,
+        going_on: Vec<Refit>,
+        work: impl FnOnce(Helper) -> F,
+    ) {
+        let hold = Hold { position: self.position.clone(), held: Arc::default() };
+        hold.renew();
+        let helper =
+            Helper { task: on.task.fork(), server: on.server.clone(), claim: on.claim.clone(), hold: hold.clone() };
+        let outcome = AbortOnDropHandle::new(tokio::spawn(Box::pin(work(helper))));
+        self.running.push(Job { tables, going_on, hold, outcome });
+    }
+
+    /// No later position is written until this has committed, so no reader sees a table fall behind the others.
+    async fn leave_behind(&self, on: &Worker<'_>) -> Result<()> {
+        let note = |source: &mut Connector| {
+            for Followed { relation, shape } in self.tables() {
+                if source.tables().contains(&relation.lineage) && source.why_stopped(relation.lineage).is_none() {
+                    let goes_on = self.going_on().any(|it| it.table.relation.lineage == relation.lineage);
+                    let why = format!("{} was altered, and its migration has yet to end", shape.sql_name());
+                    unsettle(source, relation.lineage, &why).is_behind |= !goes_on;
+                }
+            }
+        };
+        let known = on.task.current(&on.task.node.known_catalog())?.clone();
+        let mut noted = Connector::clone(&known);
+        note(&mut noted);
+        if noted.unsettled == known.unsettled {
+            return Ok(());
+        }
+        on.claim.confirm().await?;
+        on.task.alter(|_, source| Ok(note(source))).await
+    }
+}
+
+/// What the stream works with.
+#[derive(Clone, Copy)]
+pub struct Worker<'a> {
+    pub task: &'a Task,
+    pub server: &'a Server,
+    /// It is in no transaction.
+    pub upstream: &'a Upstream,
+    pub claim: &'a PositionClaim,
+}
+
+/// What a job works with.
+struct Helper {
+    task: Task,
+    server: Server,
+    claim: PositionClaim,
+    hold: Hold,
+}
+
+impl Helper {
+    /// It goes on trying, and shows why it has to.
+    async fn copy(&self, tables: &[RelationId]) -> Result<Prepared> {
+        let [mut pause, max_pause] = RETRY_PAUSES;
+        loop {
+            let since = self.hold.renew();
+            let copied = Box::pin(snapshot::copy_some(&self.task, &self.server, &self.claim, tables, since));
+            let error = match self.with_missed_log(since, copied).await {
+                Ok(prepared) => return Ok(prepared),
+                Err(error) => self.task.options.scrub(error),
+            };
+            self.hold.release();
+            tracing::warn!(source = self.task.connector.name, %error, "the copy of a table has failed");
+            self.claim.confirm().await?;
+            let why = format!("{COPY_FAILED}: {}", error.in_full());
+            let show = |_: &mut Catalog, source: &mut Connector| {
+                let own = source.unsettled.iter_mut().filter(|(table, _)| tables.contains(table));
+                own.for_each(|(_, unsettled)| unsettled.why.clone_from(&why));
+                Ok(())
+            };
+            self.task.alter(show).await?;
+            sleep(pause).await;
+            pause = max_pause.min(2 * pause);
+        }
+    }
+
+    /// If `prepare` takes long, its tables are also given the log `since` that position, so that little is left for the stream.
+    async fn with_missed_log(&self, since: Lsn, prepare: impl Future<Output = Result<Prepared>>) -> Result<Prepared> {
+        let Self { task, server, claim, hold } = self;
+        let mut prepare = std::pin::pin!(prepare);
+        tokio::select! {
+            prepared = &mut prepare => return prepared,
+            () = sleep_until(Instant::now() + 2 * PATIENCE) => {}
+        }
+        let open = async {
+            let publication = task.options.require("publication")?.to_owned();
+            let (server, slot) = (server.clone(), slot_name(task.connector.id));
+            let request = Request { server, slot, copies_slot: true, publication, start: since, confirmed: since };
+            match in_time(Events::start(request, task.node.memory().limit_bytes())).await {
+                Ok(events) => {
+                    hold.release();
+                    Ok(Some(events))
+                }
+                Err(error) => {
+                    let error = task.options.scrub(error);
+                    tracing::info!(%error, "all tables of a source will wait while some read the log that they have missed");
+                    Ok::<_, Error>(None)
+                }
+            }
+        };
+        let (prepared, events) = futures::try_join!(prepare, open)?;
+        let Some(events) = events else { return Ok(prepared) };
+        let upstream = &Upstream::connect(server, &task.options).await?;
+        Box::pin(stream::read_missed(Worker { task, server, upstream, claim }, events, prepared, hold)).await
+    }
+}
