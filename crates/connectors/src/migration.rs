@@ -9,7 +9,7 @@ use std::sync::Arc;
 use repr::RelationId;
 use session::rewrite::{Filling, Successors};
 use sql::{
-    Alter, Catalog, Connector, ConstraintKind, Error, QualifiedName, Relation, Result, SqlState, Unsettled,
+    Alter, Catalog, Connector, ConstraintKind, Error, QualifiedName, Relation, Result, SqlState, SqlType, Unsettled,
     quote_identifier, quote_literal,
 };
 
@@ -39,7 +39,7 @@ pub struct TargetColumn {
 }
 
 impl Target {
-    /// Renames the columns that stay, and fails if the rest could not be done.
+    /// Renames and lengthens the columns that stay, and fails if the rest could not be done.
     pub fn begin(&self, catalog: &mut Catalog) -> Result<()> {
         for (column, position) in self.columns.iter().filter_map(|column| Some((column, column.was?))) {
             let table = current(catalog, self.table)?;
@@ -56,6 +56,9 @@ impl Target {
                 rename(name, &column.name)?;
             }
         }
+        for column in &self.columns {
+            self.in_place(catalog, column)?.into_iter().for_each(|changed| *catalog = changed);
+        }
         self.statement(catalog)?.map_or(Ok(()), |statement| catalog.follow(&statement).map(drop))
     }
 
@@ -63,6 +66,16 @@ impl Target {
     pub fn only_adds_to(&self, table: &Relation) -> bool {
         let is_kept = |at: usize| self.columns.get(at).is_some_and(|it| it.was == Some(at) && it.new_type.is_none());
         (0..table.schema.fields().len()).all(is_kept)
+    }
+
+    /// `catalog` with the new type of `column`, if that needs no successor.
+    fn in_place(&self, catalog: &Catalog, column: &TargetColumn) -> Result<Option<Catalog>> {
+        let table = current(catalog, self.table)?;
+        let is_varchar = |was: &usize| SqlType::of_field(table.schema.field(*was)) == SqlType::Varchar;
+        let (Some(_), Some(new_type)) = (column.was.filter(is_varchar), &column.new_type) else { return Ok(None) };
+        let text =
+            format!("ALTER TABLE {} ALTER {} TYPE {new_type}", table.qualified.sql(), quote_identifier(&column.name));
+        Ok(catalog.follow(&parse_change(&text)?).ok().filter(|it| it.created.is_none()).and_then(|it| it.catalog))
     }
 
     /// What is left to do after [`Self::begin`].
@@ -86,6 +99,9 @@ impl Target {
         actions.extend(dropped.map(|position| format!("DROP COLUMN {}", name(position))));
         for column in &self.columns {
             let (name, Some(new_type)) = (quote_identifier(&column.name), &column.new_type) else { continue };
+            if self.in_place(catalog, column)?.is_some() {
+                continue;
+            }
             let older_value = column.older_value.as_deref().map_or_else(|| "NULL".to_owned(), quote_literal);
             actions.push(match column.was {
                 Some(_) => format!("ALTER COLUMN {name} DROP DEFAULT, ALTER COLUMN {name} TYPE {new_type}"),

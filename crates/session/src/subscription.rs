@@ -284,8 +284,12 @@ impl Following {
             let own_naming = Naming::at(self.names_at);
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
-                    // A new label changes a query's expressions, and not its meaning.
-                    Ok(other) if own.has_other_labels(&other.scan) => {
+                    // A new label or a wider type changes a query's expressions, and not its meaning.
+                    Ok(other) if own.has_other_labels(&other.scan) || own.is_widened_in(&catalog, &other.scan) => {
+                        let own_naming = match own.is_widened_in(&catalog, &other.scan) {
+                            true => Naming { versions_at: time, ..own_naming },
+                            false => own_naming,
+                        };
                         Ok(Some(request.bind(&catalog.named_as(own_naming)).is_ok_and(|Meaning { scan, .. }| {
                             scan.relation().lineage == own.relation().lineage
                                 && scan.is_same_query(&catalog, &other.scan)

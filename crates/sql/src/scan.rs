@@ -406,6 +406,15 @@ impl Scan {
             && expressions(self).is_some_and(|own| Some(own) == expressions(other))
     }
 
+    /// Whether a source has widened a column that it uses, between its version and that of `other`.
+    pub fn is_widened_in(&self, catalog: &Catalog, other: &Self) -> bool {
+        let is_widened = |position: usize| {
+            other.relation.counterpart(&self.relation, position).is_none()
+                && catalog.widened_counterpart(&other.relation, &self.relation, position).is_some()
+        };
+        self.relation.lineage == other.relation.lineage && self.inputs.iter().any(|&(position, _)| is_widened(position))
+    }
+
     /// Whether an enum that both use has got a label between the making of this and that of `other`.
     pub fn has_other_labels(&self, other: &Self) -> bool {
         let enums = |scan: &Self| {

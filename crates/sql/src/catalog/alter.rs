@@ -485,6 +485,8 @@ impl Draft<'_> {
             if self.has_default_of_its_type(&TableColumn { data_type: data_type.clone(), ..column.clone() }));
         let typed_default =
             self.typed_default(&column).filter(|it| it != "NULL" || !gains_default || self.has_written_null(&column));
+        let only_lengthens = matches!(action, ColumnAction::SetType { data_type, using: None }
+            if self.catalog.only_lengthens(self.old, &column, data_type));
         let former = column.clone();
         let new = &mut self.table.columns[position];
         match (action, sequence) {
@@ -507,6 +509,7 @@ impl Draft<'_> {
                 self.needs_rewrite |= column.not_null != *not_null && !is_in_key;
                 new.not_null = *not_null;
             }
+            (ColumnAction::SetType { data_type, .. }, _) if only_lengthens => new.data_type.clone_from(data_type),
             (ColumnAction::SetType { data_type, using }, sequence) => {
                 refuse(&[
                     (is_used, "changing the type of a column that a view uses"),

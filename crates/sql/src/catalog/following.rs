@@ -9,7 +9,9 @@ use std::sync::Arc;
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Form, Relation, SearchPath};
+use super::{Altered, Catalog, Definition, Form, Relation, SearchPath, TableColumn};
+use crate::bind::Binder;
+use crate::budget::Planning;
 use crate::{Alter, Error, Result, SqlType};
 
 /// By the id of each view that needs a dropped column, what its error is to say.
@@ -29,6 +31,18 @@ impl Catalog {
         let mut altered = Self { following: Some(Lacks::new()), ..self.clone() }.alter(statement)?;
         altered.catalog.iter_mut().for_each(|after| after.following = None);
         Ok(altered)
+    }
+
+    /// Whether a source gives a `VARCHAR` column of `table` at least as much room as it has. No row and no view changes with that.
+    pub(super) fn only_lengthens(&self, table: &Relation, column: &TableColumn, data_type: &str) -> bool {
+        let Some(position) = table.position_of(column.id).filter(|_| self.following.is_some()) else { return false };
+        let longer = TableColumn { data_type: data_type.to_owned(), default: None, ..column.clone() };
+        let defined = Planning::Definition.run(|| self.define_column(&mut Binder::new(self, None), &longer));
+        let room = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
+        defined.is_ok_and(|(field, rule)| {
+            [&field, table.schema.field(position)].map(SqlType::of_field) == [SqlType::Varchar, SqlType::Varchar]
+                && room(rule.max_characters) >= room(table.rules[position].max_characters)
+        })
     }
 
     /// Adds the successor of the relation `old`, which is made from one that has changed.

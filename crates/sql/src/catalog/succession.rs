@@ -211,7 +211,8 @@ impl Catalog {
         staging: Staging,
     ) -> Result<Option<StagedPart>> {
         let Altered { catalog: Some(after), created: Some(first), .. } = change(self)? else { return Ok(None) };
-        if after.predecessor(first).is_none() || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
+        let has_predecessor = after.predecessor(first).is_some_and(|old| self.current(old.lineage).is_some());
+        if !has_predecessor || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
             return Ok(None);
         }
         let staged = |it: &Definition| Arc::new(Definition { staging: Some(staging), ..it.clone() });

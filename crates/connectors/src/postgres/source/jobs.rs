@@ -276,7 +276,11 @@ impl Jobs {
             return Ok(());
         }
         on.claim.confirm().await?;
-        on.task.alter(|_, source| Ok(note(source))).await
+        let commit = |_: &mut Catalog, source: &mut Connector| {
+            note(source);
+            Ok(())
+        };
+        on.task.alter(commit).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes our tables fit the shapes that the upstream's have now, by a [migration](crate::migration).
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use node::{Position, PositionWriter, StagedWrite};
@@ -8,7 +9,7 @@ use session::rewrite::Filling;
 use sql::{Catalog, Connector, Result};
 
 use super::filter;
-use super::pgoutput::Xid;
+use super::pgoutput::{Oid, Xid};
 use super::shape::Shape;
 use super::tables::{Followed, add_enums, is_about_a_value, stored_as_text, table_names};
 use super::upstream::Horizon;
@@ -104,6 +105,8 @@ pub struct Prepared {
     pub staged: Option<StagedWrite>,
     /// The notes about the filters of those that were copied.
     pub filters: Vec<(String, String)>,
+    /// Those that lack rows which they could not hold, and why. They stop as they are published.
+    pub refused: HashMap<Oid, String>,
 }
 
 impl Prepared {
@@ -147,7 +150,9 @@ impl Prepared {
             }
             let catalog = self.migration.switch(catalog.clone())?;
             for Followed { relation, shape } in &self.tables {
-                Followed { relation: current(&catalog, relation.lineage)?, shape: shape.clone() }.save(&mut source)?;
+                let table = Followed { relation: current(&catalog, relation.lineage)?, shape: shape.clone() };
+                table.save(&mut source)?;
+                self.refused.get(&shape.oid).into_iter().for_each(|why| table.stop(&mut source, why));
                 source.unsettled.remove(&relation.lineage);
             }
             self.note_filters(&mut source);

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
 use super::dead_rows::DeadRows;
-use super::drift::{Drift, Loss};
+use super::drift::Drift;
 use super::filter::{self, Filter};
 use super::history::Commit;
 use super::refit::{Prepared, Refit, Start};
@@ -29,7 +29,7 @@ use super::rows::Rows;
 use super::shape::{Column, Shape};
 use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
-use super::{HISTORY, Replication, history, review, snapshot_connections, stage_part};
+use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
 use crate::postgres::connect::{Server, describe};
 use crate::task::{Failure, Progress, Task};
 
@@ -226,10 +226,8 @@ impl Copying<'_> {
                 || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
         };
         check_unchanged(outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
-        for (table, why) in refusals {
-            review::lose(task, claim, &tables[table..=table], &Loss::Stop(why.message)).await?;
-        }
-        Ok(Prepared { staged: Some(staged), ..prepared })
+        let refused = refusals.into_iter().map(|(table, why)| (tables[table].shape.oid, why.message)).collect();
+        Ok(Prepared { staged: Some(staged), refused, ..prepared })
     }
 
     /// Each of our chosen tables, with the published one that it is to follow: the same as so far, or else the one with its name.

@@ -4,6 +4,8 @@
 //! table, goes out in parts as a staged write, and is published at its commit. Only a position that has committed here is
 //! confirmed to the slot. While our tables are idle, the position alone is written, so the slot still advances.
 //!
+//! It ends whenever a table needs a [job](super::jobs), or gets back from one, and begins again with the tables that it then has.
+//!
 //! No position is written before a [review](super::review) of the upstream's catalog that began after it, and that could see every
 //! transaction that we have received. So no reader sees a table as it was before some DDL, beside a commit that came after that.
 
@@ -208,7 +210,7 @@ impl<'a> Stream<'a> {
         let mut staged = None;
         if let Some(pending) = &mut pending {
             pending.note_filters(&mut source);
-            for table in pending.tables.iter().filter(|it| source.why_stopped(it.relation.lineage).is_none()) {
+            for table in pending.tables.iter().filter(|it| !pending.refused.contains_key(&it.shape.oid)) {
                 let former = pending.former.iter().find(|it| it.oid == table.shape.oid).cloned();
                 tables.push(TableChanges::new(table.clone(), former, pending.start.clone()));
             }
