@@ -52,7 +52,7 @@ settings.configure(
     DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": given["dbname"], **database}},
     INSTALLED_APPS=["wagtail", "taggit", *(f"wagtail.{app}" for app in apps)]
     + [f"django.contrib.{app}" for app in ("contenttypes", "auth", "admin", "sessions", "postgres")],
-    SECRET_KEY="none", USE_TZ=True, STATIC_URL="/", DEFAULT_AUTO_FIELD="django.db.models.AutoField",
+    SECRET_KEY="none", USE_TZ=True, STATIC_URL="/static/", DEFAULT_AUTO_FIELD="django.db.models.AutoField",
 )
 django.setup()
 from django.db import connection

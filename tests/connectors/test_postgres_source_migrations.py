@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import Subscriber, eventually
+from harness import Subscriber, deltrie, eventually
 from harness.following import LARGE, Following, reloads
 from harness.postgres_source import VIA_ROOT, use_new_database, while_paused
 from harness.sinks import now, wait_delivered
@@ -217,3 +217,24 @@ def test_a_long_copy_gets_each_change_of_the_meantime_once(start_cluster, key, t
         upstream.sql("UPDATE t1 SET n = n + 1; INSERT INTO marks (note) VALUES ('')")
         check_same(source)
         assert node.sql("SELECT * FROM v") == [(6, 6)]
+
+
+def test_a_view_that_is_left_behind_outlasts_new_labels_a_restart_and_a_backup(start_cluster, upstream, tmp_path):
+    use_new_database(upstream)
+    node, other = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("first", "second"))
+    source = Following(node, upstream).create(f"CREATE TYPE e AS ENUM ('a'); {ORDERS}; ALTER TABLE t ADD k e")
+    node.sql("CREATE VIEW plain AS SELECT n, k FROM shop.t; CREATE MATERIALIZED VIEW v AS SELECT k FROM plain WHERE k = 'a'")
+    for change in ["ALTER TABLE t DROP n", "ALTER TYPE e ADD VALUE 'b'", "ALTER TABLE t RENAME k TO kind"]:
+        upstream.sql(change)
+        source.check_equal()
+    node.restart()
+    source.check_equal()
+    with pytest.raises(Refused, match='needs column "n"'):
+        node.sql("SELECT * FROM v")
+    deltrie("backup", tmp_path / "backup", "--at", node.address).check_returncode()
+    deltrie("restore", tmp_path / "backup", "--at", other.address)
+    assert other.sql("SELECT count(*) FROM shop.t") == [(2,)]
+    node.sql("CREATE OR REPLACE VIEW plain AS SELECT kind AS k FROM shop.t")
+    upstream.sql("UPDATE t SET kind = 'a' WHERE id = 1")
+    source.catch_up()
+    assert node.sql("SELECT * FROM v") == [("a",)]
