@@ -178,6 +178,16 @@ def test_add_table_brings_back_a_table_that_has_stopped(source):
     check_same(source)
 
 
+def test_names_that_are_taken_back_before_their_migration_has_ended_are_taken_back_here_too(source):
+    source.create(ORDERS)
+    for wait in [0, 0.01, 0.02, 0.05, 0.1, 0.2]:
+        there, back = "ALTER TABLE t RENAME n TO m; ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t; ALTER TABLE t RENAME m TO n"
+        with source.upstream.connect() as connection:
+            for statement in [f"{there}; UPDATE u SET m = m + 1", f"SELECT pg_sleep({wait})", back]:
+                connection.execute(statement)
+        check_same(source)
+
+
 @contextlib.contextmanager
 def copy_held_up(source):
     """The copy of `t` has its snapshot, and waits for a lock on its second partition."""

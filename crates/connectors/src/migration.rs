@@ -117,8 +117,8 @@ impl Target {
     }
 }
 
-/// Gives each table the first of its `wanted` names that no running table keeps. A stopped one makes way.
-pub fn rename_tables(catalog: &mut Catalog, source: &Connector, wanted: &[(RelationId, [String; 2])]) -> Result<()> {
+/// Gives each table the first of its `wanted` names that is free, if any. A stopped table makes way.
+pub fn rename_tables(catalog: &mut Catalog, source: &Connector, wanted: &[(RelationId, [String; 2])]) {
     let holder = |catalog: &Catalog, name: &str| {
         catalog.relation(&QualifiedName::new(&source.name, name).to_string()).ok().cloned()
     };
@@ -129,16 +129,18 @@ pub fn rename_tables(catalog: &mut Catalog, source: &Connector, wanted: &[(Relat
         let makes_way = |it: &Relation| {
             source.why_stopped(it.lineage).is_some() || wanted[done..].iter().any(|(other, _)| *other == it.lineage)
         };
-        let Some(name) = names.iter().find(|name| holder(catalog, name).is_none_or(|it| makes_way(&it))) else {
-            continue;
+        let take = |name: &String| {
+            let mut trial = catalog.clone();
+            if let Some(other) = holder(catalog, name).filter(|it| makes_way(it)) {
+                rename(&mut trial, &other, &aside(name, |name| holder(catalog, name).is_some())).ok()?;
+            }
+            let table = current(&trial, *table).ok()?;
+            rename(&mut trial, &table, name).ok().map(|()| trial)
         };
-        if let Some(other) = holder(catalog, name) {
-            let free = aside(name, |name| holder(catalog, name).is_some());
-            rename(catalog, &other, &free)?;
+        if let Some(renamed) = names.iter().find_map(take) {
+            *catalog = renamed;
         }
-        rename(catalog, &*current(catalog, *table)?, name)?;
     }
-    Ok(())
 }
 
 /// For what must give up `name`.

@@ -25,7 +25,7 @@ use super::events::{Events, Request};
 use super::pgoutput::Oid;
 use super::refit::{Prepared, Refit, Start};
 use super::review::{self, Known};
-use super::tables::Followed;
+use super::tables::{Followed, table_names};
 use super::upstream::{Upstream, in_time, slot_name};
 use super::{snapshot, stream};
 use crate::migration::{COPY_FAILED, current, unsettle};
@@ -166,9 +166,14 @@ impl Jobs {
         for table in Followed::running(task)?.into_iter().filter(|it| !self.has(it.relation.lineage)) {
             let Some(later) = findings.shapes.get(&table.shape.oid).cloned() else { continue };
             let refit = Refit { table, later, is_same_table: true };
-            if findings.migrated.contains(&refit.later.oid) {
+            // A migration that was given up has left its names here, though the upstream may have taken them back since.
+            let ours = &refit.table.relation;
+            let has_other_columns =
+                !ours.schema.fields().iter().map(|it| it.name()).eq(refit.later.columns.iter().map(|it| &it.name));
+            let is_trusted = !source.unsettled.contains_key(&ours.lineage) && !findings.lost.contains(&refit.later.oid);
+            if findings.migrated.contains(&refit.later.oid) || has_other_columns && is_trusted {
                 migrated.push(refit);
-            } else if refit.table.shape.sql_name() != refit.later.sql_name() {
+            } else if !table_names(&refit.later).contains(&ours.qualified.name) {
                 renamed.push(refit);
             }
         }

@@ -61,12 +61,11 @@ impl Refit {
         let (all, mut wanted) = (Followed::all(catalog, source)?, Vec::new());
         for Self { table, later, .. } in refits {
             let (ours, names) = (current(catalog, table.relation.lineage)?, table_names(later));
-            let is_renamed = table.shape.sql_name() != later.sql_name() || !ours.qualified.name.ends_with(&later.name);
-            if is_renamed && !names.contains(&ours.qualified.name) {
+            if !names.contains(&ours.qualified.name) {
                 wanted.push((ours.lineage, names));
             }
         }
-        rename_tables(catalog, source, &wanted)?;
+        rename_tables(catalog, source, &wanted);
         Followed::save_all(catalog, source, all)
     }
 }
