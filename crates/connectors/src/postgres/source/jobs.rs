@@ -222,7 +222,7 @@ impl Jobs {
     }
 
     /// Makes a table for each published one that has none.
-    async fn add_newcomers(&mut self, on: &Worker<'_>, members: &review::Members) -> Result<()> {
+    pub async fn add_newcomers(&mut self, on: &Worker<'_>, members: &review::Members) -> Result<()> {
         let Worker { task, upstream, claim, .. } = on;
         let catalog = task.node.known_catalog();
         let ours =

@@ -651,10 +651,11 @@ impl<'a> Stream<'a> {
         if !findings.migrated.is_empty() || !findings.lost.is_empty() {
             return Err(End::Again);
         }
+        if jobs.has_newcomer(task.current(&task.node.known_catalog())?, &findings.members) {
+            jobs.add_newcomers(&self.on, &findings.members).await?;
+        }
         // What can wait does not throw away what has been staged.
-        let source = task.current(&task.node.known_catalog())?.clone();
-        let has_work =
-            jobs.has_newcomer(&source, &findings.members) || source.unsettled.keys().any(|it| !jobs.has(*it));
+        let has_work = task.current(&task.node.known_catalog())?.unsettled.keys().any(|it| !jobs.has(*it));
         if has_work && self.pending.is_none() && self.staged.is_none() { Err(End::Again) } else { Ok(()) }
     }
 
