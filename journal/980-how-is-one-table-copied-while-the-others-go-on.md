@@ -48,4 +48,22 @@ the commit that publishes its copy. The test of `ADD TABLE` found it.
 
 ## Measured
 
-MEASURED
+`python -m benchmarks.migrations`: one run of a development build, with three nodes and PostgreSQL 18 on eight cores. The migrated table has a million rows, a view and an index, and takes up to 5,000 updates a second.
+Another transaction stays open for 30 s at a time. The lag is that of another table, until a subscriber has its row.
+
+| Migration | Worst lag |
+| --- | --- |
+| None | 0.06 s |
+| `ADD COLUMN` | 0.65 s |
+| A longer `varchar` | 0.16 s |
+| `RENAME COLUMN` | 0.18 s |
+| `DROP COLUMN` | 0.68 s |
+| `int` to `bigint` | **4.57 s** |
+| `RENAME TO`, just after that | 1.93 s |
+| `PARTITION OF` | 0.07 s |
+| `ATTACH PARTITION`, just after that | 1.60 s |
+
+**`int` to `bigint` misses the 2 s.** We had guessed that opening the log again costs little. But PostgreSQL then decodes from the start of the oldest open transaction, and that stretch now held the rewrite of a million rows.
+That would explain why a renamed table cost ten times as much as a renamed column. The stream opens the log once when a job begins, and again when it ends, so it pays twice. This cause is inferred, and was not profiled.
+
+The remedy is not built: keep the stream open when tables leave it, and have the job's own reader stop exactly at the stream's position.

@@ -37,4 +37,10 @@ Our first try ended subscribers all the same, since the check that a query's nam
 
 ## A real application
 
-APPLICATION
+`python -m benchmarks.migrations --django` ran the 191 migrations of Wagtail and the Django applications beneath it, one by one, on PostgreSQL 18. Each of the 62 tables got two views when it appeared: of its first column, and of `*`.
+The tables had only the rows that migrations write. After each migration, every table's columns and rows were compared.
+
+Seven migrations needed an operator, and each had removed what a view read: three dropped a column, and four dropped tables. That failed 14 of the 124 views. There were 68 copies of a table, nearly all of new tables.
+
+One comparison failed. A table that was created while another was about to be published arrived a moment after a later commit, and the source did not say `migrating` in between. Such a table is now made before any later
+position is written. The application was not run again after that.
