@@ -258,6 +258,7 @@ impl Copying<'_> {
         for (table, refit) in self.pairs(catalog, source)? {
             match refit {
                 Some(_) => table.revive(source),
+                None if self.chosen.is_some() => table.drop_or_stop(catalog, source, "it is not in the publication")?,
                 None => table.stop(source, "it is not in the publication"),
             }
             refits.extend(refit);
