@@ -46,6 +46,9 @@ The stream first waits 0.75 s, so that a small table never stands still. We thou
 **A table came back empty.** A copy that met a `NaN` stopped its table at once, and was published a moment later. `ADD TABLE` in between revived the table, and that publication then cleared the new mark. A table now stops in
 the commit that publishes its copy. The test of `ADD TABLE` found it.
 
+**Two of some 550 random histories failed.** Two tables swapped names while one was being copied, and the other kept the `public_` name that it had to take meanwhile. And a table that was dropped upstream before its first
+copy stopped, where it should have gone.
+
 ## Measured
 
 `python -m benchmarks.migrations`: one run of a development build, with three nodes and PostgreSQL 18 on eight cores. The migrated table has a million rows, a view and an index, and takes up to 5,000 updates a second.

@@ -25,7 +25,7 @@ use super::events::{Events, Request};
 use super::pgoutput::Oid;
 use super::refit::{Prepared, Refit, Start};
 use super::review::{self, Known};
-use super::tables::{Followed, table_names};
+use super::tables::{Followed, has_its_name};
 use super::upstream::{Upstream, in_time, slot_name};
 use super::{snapshot, stream};
 use crate::migration::{COPY_FAILED, current, unsettle};
@@ -173,7 +173,7 @@ impl Jobs {
             let is_trusted = !source.unsettled.contains_key(&ours.lineage) && !findings.lost.contains(&refit.later.oid);
             if findings.migrated.contains(&refit.later.oid) || has_other_columns && is_trusted {
                 migrated.push(refit);
-            } else if !table_names(&refit.later).contains(&ours.qualified.name) {
+            } else if !has_its_name(&task.node.known_catalog(), ours, &refit.later) {
                 renamed.push(refit);
             }
         }

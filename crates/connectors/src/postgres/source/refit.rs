@@ -11,7 +11,7 @@ use sql::{Catalog, Connector, Result};
 use super::filter;
 use super::pgoutput::{Oid, Xid};
 use super::shape::Shape;
-use super::tables::{Followed, add_enums, is_about_a_value, stored_as_text, table_names};
+use super::tables::{Followed, add_enums, has_its_name, is_about_a_value, stored_as_text, table_names};
 use super::upstream::Horizon;
 use crate::migration::{Migration, Target, TargetColumn, current, rename_tables};
 use crate::task::{Task, changed_to};
@@ -61,7 +61,7 @@ impl Refit {
         let (all, mut wanted) = (Followed::all(catalog, source)?, Vec::new());
         for Self { table, later, .. } in refits {
             let (ours, names) = (current(catalog, table.relation.lineage)?, table_names(later));
-            if !names.contains(&ours.qualified.name) {
+            if !has_its_name(catalog, &ours, later) {
                 wanted.push((ours.lineage, names));
             }
         }

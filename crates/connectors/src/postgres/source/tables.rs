@@ -199,6 +199,13 @@ pub fn table_names(shape: &Shape) -> [String; 2] {
     [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)]
 }
 
+/// Whether `ours` is to keep its name. A table of `public` has that before its name only until the plain one is free.
+pub fn has_its_name(catalog: &Catalog, ours: &Relation, shape: &Shape) -> bool {
+    let ([plain, prefixed], QualifiedName { schema, name }) = (table_names(shape), &ours.qualified);
+    let is_taken = || catalog.relation(&QualifiedName::new(schema, &plain).to_string()).is_ok();
+    *name == plain || *name == prefixed && (shape.schema != "public" || is_taken())
+}
+
 /// Its rows expire if it has all the columns that `expires_at` names.
 pub fn create_table(
     catalog: &mut Catalog,
