@@ -57,6 +57,11 @@ def query(world, is_materialized):
         test = world.condition(world.own(Thing("view", "", "", columns)))
         return f"SELECT * FROM ({inner}) AS x WHERE EXISTS (SELECT 1 FROM {name} WHERE {test})", columns
 
+    def recursive():
+        # Its own name may hide a relation, or be one that a relation takes later.
+        step = f"SELECT y.n + 1 FROM {own} AS y JOIN (SELECT count({first}) AS m FROM {name}) AS z ON y.n < least(z.m, 4)"
+        return f"WITH RECURSIVE {own} (n) AS (SELECT 0 {world.pick('UNION', 'UNION ALL')} {step}) TABLE {own}", counted
+
     return world.pick(
         *[(inner, columns)] * 5,
         (f"WITH {own} AS ({inner}) SELECT (SELECT count(*) FROM {own}) * 10 + count(*) AS n FROM {name}", counted),
@@ -73,4 +78,5 @@ def query(world, is_materialized):
         lambda: ("SELECT " + world.cast("'a'"), []),
         lateral,
         correlated,
+        recursive,
     )

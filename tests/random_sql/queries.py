@@ -4,7 +4,7 @@ import contextlib
 import itertools
 from dataclasses import dataclass, replace
 
-from . import frames, structure
+from . import frames, recursion, structure
 from .expressions import MOST_ROWS, Draw
 from .library import ARRAY, FUNCTIONS_OF_ROWS, OBJECT
 from .operations import COMPARISONS, MayFail, narrower, one_of
@@ -54,6 +54,8 @@ class Queries:
             return self.failing()
         if self.odds(0.14):
             return self.chance.choice(structure.WHOLE_QUERIES)(self, Context(self.chance.choice([0, 0, 1])))
+        if self.odds(0.05):
+            return recursion.rows(self, Context(self.chance.choice([0, 1, 2])))[0]
         if self.odds(0.08):
             return self.windowed(Context(self.chance.choice([0, 0, 1])))[0]
         if self.odds(0.15):
@@ -369,6 +371,8 @@ class Queries:
             return self.chance.choice([self.hopping, self.in_sessions])(self.chance.choice(timed))
         if self.odds(0.06):
             return self.aliased("({0})", *self.windowed(context))
+        if context.depth > 0 and self.odds(0.04):
+            return self.aliased("({0})", *recursion.rows(self, context))
         if context.depth <= 0 or self.odds(0.5):
             return self.table()
         if self.odds(0.2):

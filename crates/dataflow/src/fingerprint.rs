@@ -6,7 +6,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Schema};
 use datafusion_common::DataFusionError;
 use datafusion_common::ScalarValue;
 use datafusion_common::tree_node::{Transformed, TreeNode};
@@ -15,7 +15,7 @@ use repr::ArrangementId;
 use trace::ColumnOrder;
 
 use crate::flow::{Expression, Flow, Operator};
-use crate::plan::{Plan, PlanError, Reducer};
+use crate::plan::{Plan, PlanError, Recursive, Reducer};
 
 /// Set in every derived arrangement's id, and in no table's.
 const DERIVED_BIT: u64 = 1 << 63;
@@ -28,7 +28,31 @@ pub(crate) fn of(
 ) -> Result<ArrangementId, PlanError> {
     let mut text = format!("{} {key_columns} {reducer:?}", describe_flow(flow)?);
     text.extend(order.map(|order| format!(" {order:?}")));
-    Ok(ArrangementId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()) | DERIVED_BIT))
+    Ok(named(&text))
+}
+
+/// A step names its working rows before the recursion has a name. `enclosing` tells them from those of recursions around it.
+pub(crate) fn of_working_rows(types: &[DataType], enclosing: usize) -> ArrangementId {
+    named(&format!("working({types:?} {enclosing})"))
+}
+
+pub(crate) fn of_recursion(recursive: &Recursive) -> Result<ArrangementId, PlanError> {
+    let Recursive { working, anchor, step, identity, max_depth } = recursive;
+    let (anchor, step) = (digest(&describe_flow(anchor)?), digest(&describe_flow(step)?));
+    Ok(named(&format!("recursion({working} {anchor} {step} {identity:?} {max_depth})")))
+}
+
+/// The copy of an arrangement that spreads no key.
+pub(crate) fn of_unspread(id: ArrangementId) -> ArrangementId {
+    named(&format!("unspread({id})"))
+}
+
+pub(crate) fn is_derived(id: ArrangementId) -> bool {
+    id.0 & DERIVED_BIT != 0
+}
+
+fn named(text: &str) -> ArrangementId {
+    ArrangementId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()) | DERIVED_BIT)
 }
 
 /// Tells apart plans whose workers could not run a round together.

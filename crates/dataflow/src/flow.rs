@@ -311,7 +311,7 @@ impl Flow {
         }
     }
 
-    fn leaves(&self) -> Vec<&Operator> {
+    pub(crate) fn leaves(&self) -> Vec<&Operator> {
         match self.operator().inputs() {
             [] => vec![self.operator()],
             inputs => inputs.iter().flat_map(Flow::leaves).collect(),

@@ -54,7 +54,9 @@ pub use layout::Fallback;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
 pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
-pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Pick, Plan, PlanError, Reducer, Top};
+pub use plan::{
+    Arrangement, MAX_CONCATENATED_BYTES, Origin, Pick, Plan, PlanError, Recursion, Recursive, Reducer, Top,
+};
 pub use presort::Presort;
 pub use reader::{HotKey, Piece, PieceRows, Reader, error_key_hash};
 pub use reduce::Exact;

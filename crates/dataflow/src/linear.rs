@@ -12,6 +12,7 @@ mod shared_probes;
 mod side_filter;
 mod slices;
 mod source;
+mod step;
 mod unnest;
 
 pub(crate) use expression::contain_panic;
@@ -22,6 +23,7 @@ pub(crate) use portion::{Portion, hash_rows, in_key_hashes};
 pub(crate) use shared_probes::SharedProbes;
 pub(crate) use slices::{Slicer, Slicing};
 pub(crate) use source::{Context, Source};
+pub(crate) use step::{RecursiveStep, WORKING};
 
 use std::sync::Arc;
 
@@ -159,10 +161,17 @@ impl Branch {
 
     /// Takes this worker's share of the source through every step, a slice of a portion at a time.
     pub fn run(self: Arc<Self>, context: &Context) -> Result<impl Iterator<Item = Result<Outcome>> + Send + use<>> {
-        let clock = context.clock;
-        let mut source = self.source.read(&self.needed, context)?;
+        let source = self.source.read(&self.needed, context)?;
+        Ok(self.run_on(source, context.clock))
+    }
+
+    fn run_on(
+        self: Arc<Self>,
+        mut source: source::Portions,
+        clock: Clock,
+    ) -> impl Iterator<Item = Result<Outcome>> + Send {
         let mut unfinished = None;
-        Ok(std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             let next = unfinished.take().map(Ok).or_else(|| Some(source.next()?.map(|portion| (portion, 0))))?;
             Some(next.and_then(|(portion, start): (Portion, usize)| {
                 if portion.is_empty() {
@@ -174,7 +183,7 @@ impl Branch {
                 unfinished = (start < portion.len()).then_some((portion, start));
                 Ok(outcome)
             }))
-        }))
+        })
     }
 
     /// Reads nothing if the rows cost too much together, and then takes fewer the next time.

@@ -3,6 +3,10 @@
 //! An arrangement can only be derived from ones that the plan already has, so there are no cycles,
 //! and its stage is later than that of everything it reads.
 
+mod recursion;
+
+pub use recursion::{Recursion, Recursive};
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -20,7 +24,7 @@ use crate::window::{Function, Window};
 /// A table's id has at most this many bits.
 pub(crate) const TABLE_BITS: u32 = 56;
 /// These keep a stage's number within 16 bits, and a spine's within 8.
-const MAX_STAGES: u16 = 10_000;
+pub(crate) const MAX_STAGES: u16 = 10_000;
 const MAX_JOINS: usize = 100;
 /// Its spines, and its part in every round, cost as much as this [weight](Flow::weight) of its flow.
 const ARRANGEMENT_WEIGHT: usize = 50;
@@ -88,6 +92,8 @@ pub enum Origin {
     Upsert,
     /// A flow's rows, whose first columns are the key, reduced key by key if there is a reducer.
     Derived { flow: Flow, reducer: Option<Reducer> },
+    /// An anchor's rows, and all that a step makes of them, level by level.
+    Recursive(Arc<Recursion>),
 }
 
 /// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
@@ -415,6 +421,10 @@ impl Plan {
 }
 
 impl Arrangement {
+    pub fn is_table(&self) -> bool {
+        matches!(self.origin, Origin::Table | Origin::Upsert)
+    }
+
     /// What it keeps, in words for a person.
     pub fn noun(&self) -> &'static str {
         match self.origin {
@@ -428,6 +438,7 @@ impl Arrangement {
             Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
             Origin::Derived { reducer: Some(Reducer::Pick(..)), .. } => "percentiles and modes",
             Origin::Derived { reducer: Some(Reducer::Window(_)), .. } => "window functions",
+            Origin::Recursive(_) => "recursion",
         }
     }
 
@@ -444,6 +455,7 @@ impl Arrangement {
     pub fn inputs(&self) -> Vec<ArrangementId> {
         match &self.origin {
             Origin::Derived { flow, .. } => flow.inputs(),
+            Origin::Recursive(recursion) => recursion.inputs(),
             Origin::Table | Origin::Upsert => Vec::new(),
         }
     }

@@ -9,7 +9,7 @@ use trace::Schema;
 use crate::conditional::{Edit, Insert};
 use crate::fault::Result;
 use crate::hot;
-use crate::linear::{Branch, Source};
+use crate::linear::{Branch, RecursiveStep, Source};
 use crate::part::Part;
 use crate::plan::{Arrangement, Origin, Plan, Reducer};
 use crate::reader::error_schema;
@@ -31,6 +31,8 @@ pub(crate) struct Program {
     pub inputs: Vec<ArrangementId>,
     pub branches: Vec<Arc<Branch>>,
     pub method: Option<Method>,
+    /// If it is a recursion. Its branches are then the anchor's.
+    pub step: Option<Arc<RecursiveStep>>,
     pub may_spread: bool,
     /// Whether each changed row has the key of the rows that it comes from, and so their owner, unless that key is hot.
     pub keeps_key: bool,
@@ -55,6 +57,7 @@ impl Program {
             inputs: arrangement.inputs(),
             branches: Vec::new(),
             method: None,
+            step: None,
             may_spread: arrangement.may_spread,
             keeps_key: false,
             follows_input: false,
@@ -72,6 +75,13 @@ impl Program {
                 program.incoming = rows.of_upserts()?;
                 program.conditional =
                     [(Part::EDITS, Edit::schema(rows)?), (Part::INSERTS, Insert::schema(rows)?)].into();
+            }
+            Origin::Recursive(recursion) => {
+                program.branches = Branch::all_of(&recursion.definition.anchor)?.into_iter().map(Arc::new).collect();
+                program.step = Some(Arc::new(RecursiveStep::compile(recursion)?));
+                program.incoming = recursion.candidates.clone();
+                program.parts.push(recursion.candidates.clone());
+                program.parts.extend(recursion.inner.iter().map(|(_, schema, _)| schema.clone()));
             }
             Origin::Derived { flow, reducer } => {
                 program.branches = Branch::all_of(flow)?.into_iter().map(Arc::new).collect();

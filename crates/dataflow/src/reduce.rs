@@ -13,6 +13,7 @@ mod exact;
 mod first_rows;
 mod history;
 mod keys;
+mod least_depth;
 mod outputs;
 mod pick;
 mod portions;
@@ -27,6 +28,7 @@ pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
 pub(crate) use first_rows::top_changes;
 pub(crate) use keys::runs;
+pub(crate) use least_depth::{Levels, Next, Turn, Turned};
 pub(crate) use upsert::{Aliases, last_writes, ordered_writes};
 
 pub use exact::Exact;
@@ -95,6 +97,7 @@ impl Reduced {
 }
 
 /// What a reducer may hold of its output.
+#[derive(Clone)]
 pub(crate) struct Room {
     /// It sorts about this much at once.
     pub sorted_bytes: usize,

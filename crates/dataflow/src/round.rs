@@ -11,6 +11,7 @@
 mod allowance;
 mod early;
 mod entry;
+mod iterate;
 mod job;
 mod members;
 mod merge_buffer;
@@ -43,6 +44,7 @@ use crate::saved::SpineId;
 use crate::shards::{Arrangements, Shards, ViewState};
 use crate::span::Span;
 use crate::tuning::Tuning;
+use iterate::Loops;
 use job::Job;
 use members::Member;
 use shuffle::{Shuffle, Target};
@@ -101,6 +103,7 @@ pub(crate) struct Round {
     editor: Option<Arc<dyn Editor>>,
     /// From when conditional writes have arrived, until they are decided.
     verdict: Option<Verdict>,
+    loops: Loops,
 }
 
 impl Round {
@@ -120,6 +123,7 @@ impl Round {
             programs: None,
             editor: None,
             verdict: None,
+            loops: Loops::default(),
         }
     }
 
@@ -154,8 +158,9 @@ impl Round {
     fn context<'a>(&'a self, id: ArrangementId, arrangements: &'a Arrangements, links: &Links) -> Option<Context<'a>> {
         let (span, hot) = (self.members.span(id, arrangements)?, &self.members.hot);
         let passes = self.members.passes.as_ref();
-        let wanted =
-            passes.map(|passes| &passes.current.key_hashes).filter(|key_hashes| **key_hashes != HashRanges::all());
+        // A recursion needs all its rows to find any.
+        let wanted = passes.filter(|_| arrangements[id].program.step.is_none()).map(|it| &it.current.key_hashes);
+        let wanted = wanted.filter(|key_hashes| **key_hashes != HashRanges::all());
         Some(Context {
             id,
             own: &arrangements[id],
@@ -286,6 +291,7 @@ impl Round {
                             self.verdict =
                                 Some(Verdict::new(&mut landing, self.editor.as_ref(), &self.members, arrangements));
                         }
+                        self.start_turns(&mut landing, arrangements);
                         self.phase = Phase::Landing(landing);
                     }
                 }
@@ -320,6 +326,7 @@ impl Round {
                     }
                 }
             }
+            Phase::Between if !self.loops.is_empty() => return self.iterate(arrangements, links),
             Phase::Between => {
                 self.members.follow_changes(arrangements);
                 let Some(next) = self.next_stage() else {
@@ -381,7 +388,11 @@ impl Round {
             Phase::Slicing(_) | Phase::Between => (None, None),
         };
         let merge_buffers = merge_buffers.into_iter().flatten().chain(&self.early_merge_buffers);
-        merge_buffers.map(|((id, _), merge_buffer)| (*id, merge_buffer.size_bytes())).chain(reducing).collect()
+        merge_buffers
+            .map(|((id, _), merge_buffer)| (*id, merge_buffer.size_bytes()))
+            .chain(reducing)
+            .chain(self.loops.size_bytes())
+            .collect()
     }
 
     fn hear(&mut self, stage_summary: &StageSummary, workers: u32, arrangements: &mut Arrangements) {

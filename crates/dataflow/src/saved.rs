@@ -8,7 +8,7 @@ use trace::Schema;
 
 use crate::hot;
 use crate::part::Part;
-use crate::plan::{Origin, Plan, TABLE_BITS};
+use crate::plan::{Plan, TABLE_BITS};
 use crate::program::salted;
 
 /// One of a table's spines. That of its rows has the table's own id. This is part of the stored format.
@@ -43,7 +43,7 @@ impl Plan {
     /// The spines that are saved of an arrangement: none unless it is a table.
     pub(crate) fn saved_spines(&self, id: ArrangementId) -> impl Iterator<Item = SpineId> {
         let parts: &[Part] = match self.arrangement(id) {
-            Some(table) if matches!(table.origin, Origin::Derived { .. }) => &[],
+            Some(table) if !table.is_table() => &[],
             Some(table) if table.may_spread => &[Part::ROWS, Part::SPREAD, Part::SPLITS],
             Some(_) => &[Part::ROWS],
             None => &[],

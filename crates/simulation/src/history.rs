@@ -24,10 +24,13 @@ pub const TABLES: [&str; 3] = [
     "CREATE TABLE customers (id BIGINT PRIMARY KEY, region BIGINT NOT NULL)",
     "CREATE TABLE orders (id BIGINT NOT NULL, customer BIGINT NOT NULL, amount BIGINT NOT NULL)",
 ];
-pub const VIEWS: [&str; 2] = [
+pub const VIEWS: [&str; 3] = [
     "CREATE MATERIALIZED VIEW totals AS SELECT region, count(*) AS orders, sum(amount)::BIGINT AS amount
      FROM orders JOIN customers ON customer = customers.id GROUP BY region",
     "CREATE MATERIALIZED VIEW largest AS SELECT customer, max(amount) AS amount FROM orders GROUP BY customer",
+    // A small order refers one customer to another.
+    "CREATE MATERIALIZED VIEW referred AS WITH RECURSIVE r AS (SELECT id, region FROM customers
+     UNION SELECT amount % 12, region FROM r JOIN orders ON customer = r.id WHERE amount < 120) SELECT * FROM r",
 ];
 /// A view that is created and dropped again and again.
 pub const PASSING_VIEW: &str = "CREATE MATERIALIZED VIEW placed AS
@@ -35,7 +38,7 @@ pub const PASSING_VIEW: &str = "CREATE MATERIALIZED VIEW placed AS
 /// Some seeds also have a view of each of the first customers, which is enough for ticks to slice the changes. Each may be paused.
 pub const SLICED: [&str; 9] = ["of_0", "of_1", "of_2", "of_3", "of_4", "of_5", "of_6", "of_7", "of_8"];
 /// In the order of their definitions above.
-pub const RELATIONS: [&str; 6] = ["notes", "customers", "orders", "totals", "largest", "placed"];
+pub const RELATIONS: [&str; 7] = ["notes", "customers", "orders", "totals", "largest", "referred", "placed"];
 
 #[derive(Default)]
 pub struct History {
@@ -233,6 +236,19 @@ impl Tables {
             "largest" => groups(orders).map(|(id, all)| vec![id, all.into_iter().fold(i64::MIN, i64::max)]).collect(),
             _ if let Some(wanted) = SLICED.iter().position(|name| *name == relation) => {
                 orders.filter(|(customer, _)| *customer == wanted as i64).map(|(_, amount)| vec![amount]).collect()
+            }
+            "referred" => {
+                let mut found = Vec::from_iter(self.regions.iter().map(|(id, region)| vec![*id, *region]));
+                let referrals = BTreeSet::from_iter(orders.filter(|order| order.1 < 120).map(|(by, it)| (by, it % 12)));
+                let mut visited = 0;
+                while let Some(&[id, region]) = found.get(visited).map(Vec::as_slice) {
+                    for (_, referred) in referrals.range((id, 0)..(id + 1, 0)) {
+                        let row = vec![*referred, region];
+                        found.extend((!found.contains(&row)).then_some(row));
+                    }
+                    visited += 1;
+                }
+                found
             }
             other => unreachable!("there is no relation {other}"),
         };

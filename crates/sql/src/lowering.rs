@@ -8,6 +8,7 @@ mod clock;
 mod frames;
 mod join;
 mod range;
+mod recursion;
 mod reduce;
 mod rows;
 mod sharing;
@@ -21,6 +22,7 @@ use std::collections::BTreeSet;
 
 use dataflow::{Flow, Origin as Stored, Plan, Reducer};
 use datafusion::common::ScalarValue;
+use repr::ArrangementId;
 
 pub use sharing::Offer;
 
@@ -42,11 +44,21 @@ pub struct Maintainer<'a> {
     /// What the view has arranged for its joins, and later views may use.
     pub made: Vec<Offer>,
     ids: Ids,
+    /// The working rows of the recursions that it is within, each after its number.
+    working: Vec<(usize, ArrangementId)>,
 }
 
 impl<'a> Maintainer<'a> {
     pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
-        Self { plan, offers, accepted: BTreeSet::new(), cheaper: Vec::new(), made: Vec::new(), ids: Ids::apart() }
+        Self {
+            plan,
+            offers,
+            accepted: BTreeSet::new(),
+            cheaper: Vec::new(),
+            made: Vec::new(),
+            ids: Ids::apart(),
+            working: Vec::new(),
+        }
     }
 
     /// The offers with which the view is planned again, whatever else exists by then.
@@ -73,7 +85,7 @@ impl<'a> Maintainer<'a> {
                 outputs.iter().map(|output| Some(output.as_column()?.id)).collect::<Option<Vec<_>>>()
             && rows.filters.is_empty()
             && rows.unique
-            && matches!(self.plan.arrangement(id).map(|stored| &stored.origin), Some(Stored::Derived { .. }))
+            && self.plan.arrangement(id).is_some_and(|stored| !stored.is_table())
         {
             return Ok(Layout::new(self.plan, id, positions, natural.clone()));
         }
@@ -107,6 +119,7 @@ impl<'a> Maintainer<'a> {
                 }
                 self.without_signs(&rows, columns)
             }
+            Tree::Get { origin: Origin::Working(number), columns } => self.working_rows(*number, columns),
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
             Tree::Map { input, computed } => {
@@ -139,7 +152,7 @@ impl<'a> Maintainer<'a> {
                 let id = self.plan.derive(Flow::union(flows)?, columns.len(), Some(Reducer::Positive))?;
                 Ok(Rows::stored(self.plan, id)?.naming(columns.iter().zip(0..)))
             }
-            Tree::Recursive { .. } => Err(unmaintainable("WITH RECURSIVE")),
+            Tree::Recursive { columns, branches, recursion } => self.recursion(columns, branches, recursion),
             Tree::Top { input, top } if top.drops_signs => {
                 let columns = &needed.iter().chain(&top.partition).cloned().collect::<Columns>() & &input.columns();
                 let rows = self.lower(input, &columns)?;

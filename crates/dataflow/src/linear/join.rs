@@ -64,7 +64,14 @@ impl Join<'_> {
     }
 
     /// Pairs what `changes` reads of `changed` with what `others` reads of `probed`.
-    fn term(&self, changed: &Snapshot, probed: Probed, changed_is_left: bool, changes: Read, others: Read) -> Portions {
+    pub fn term(
+        &self,
+        changed: &Snapshot,
+        probed: Probed,
+        changed_is_left: bool,
+        changes: Read,
+        others: Read,
+    ) -> Portions {
         let keys = changed.schema().key().len();
         let left_width = if changed_is_left { changed.schema() } else { probed.all.schema() }.columns().len();
         let mut changed_columns = Vec::from_iter(0..keys);

@@ -107,7 +107,7 @@ pub(super) async fn resolve(
         meter.spend_step().await;
     }
     let compare = |first: &str, second: &str| aliases.name(first).cmp(aliases.name(second));
-    let mut upserts = Upserts::new(table, writes.into_batches(), before, span.upper, compare)?;
+    let mut upserts = Upserts::new(table, writes.batches(), before, span.upper, compare)?;
     loop {
         let held_bytes = upserts.resolved_bytes();
         if let Some(changes) = upserts.work(STEP_FUEL)? {

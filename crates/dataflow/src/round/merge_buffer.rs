@@ -40,6 +40,7 @@ pub(crate) struct MergeBuffer {
     merging_bytes: usize,
     spillway: Option<Spillway>,
     fan_in: usize,
+    step_updates: usize,
 }
 
 impl MergeBuffer {
@@ -51,11 +52,31 @@ impl MergeBuffer {
             merging_bytes: 0,
             spillway: None,
             fan_in: FAN_IN,
+            step_updates: 0,
         }
     }
 
     pub fn spilling(self, spillway: Option<Spillway>) -> MergeBuffer {
         MergeBuffer { spillway, ..self }
+    }
+
+    pub fn with_fan_in(self, fan_in: usize) -> MergeBuffer {
+        MergeBuffer { fan_in, ..self }
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// About how many updates a step of its last merge takes.
+    pub fn step_updates(&self) -> usize {
+        self.step_updates
+    }
+
+    fn begin_merge(&mut self, batches: Vec<Batch>) -> Merge {
+        self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
+        self.step_updates = batches.iter().map(|batch| batch.fuel().0).sum::<usize>().min(STEP_FUEL.0);
+        Merge::new(&self.schema, batches)
     }
 
     pub fn push(&mut self, batch: Batch) {
@@ -96,8 +117,7 @@ impl MergeBuffer {
         let merging = self.merging.take().or_else(|| {
             let (batches, tier) =
                 self.tiers.iter_mut().zip(0..).find_map(|(tier, at)| Some((take_due(tier, self.fan_in)?, at)))?;
-            self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
-            Some((Merge::new(&self.schema, batches), tier + 1))
+            Some((self.begin_merge(batches), tier + 1))
         });
         let Some((mut merge, tier)) = merging else { return false };
         if merge.work(STEP_FUEL) {
@@ -111,7 +131,7 @@ impl MergeBuffer {
     }
 
     /// The batches as they are, once there is no [work](Self::work) left.
-    pub fn into_batches(self) -> Vec<Batch> {
+    pub fn batches(&self) -> Vec<Batch> {
         assert!(self.merging.is_none(), "a merge is under way");
         self.tiers.concat()
     }
@@ -125,8 +145,7 @@ impl MergeBuffer {
         if batches.len() <= 1 {
             return Some(batches.pop().unwrap_or_else(|| Batch::empty(&self.schema)));
         }
-        self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
-        self.merging = Some((Merge::new(&self.schema, batches), 0));
+        self.merging = Some((self.begin_merge(batches), 0));
         None
     }
 }

@@ -82,6 +82,11 @@ impl Passes {
 
     /// Chooses this worker's share of the current pass, to cost about `budget_updates`.
     pub fn begin(&mut self, view: &Shards, arrangements: &Arrangements, budget_updates: usize) {
+        if view.program.step.is_some() {
+            // Any of a recursion's rows may rest on any other, so its levels are its only cuts.
+            self.share = Some(HashRanges::clone(&arrangements.owned));
+            return;
+        }
         let last_width = self.share.take().map_or(0, |share| share.width());
         let last_updates = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
         let last_cost = cost_updates(last_updates, std::mem::take(&mut self.cpu));

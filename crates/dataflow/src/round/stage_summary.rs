@@ -29,6 +29,8 @@ pub(crate) struct StageSummary {
     pub floors: BTreeMap<ArrangementId, Time>,
     /// In a pass: the key hashes that the workers scan or reduce.
     pub covered: HashRanges,
+    /// In an iteration: the least depth that some worker has on each recursion's agenda.
+    pub least_depths: BTreeMap<ArrangementId, i32>,
     /// A tick's first stage: the views that have had a fault.
     pub faults: BTreeMap<ArrangementId, String>,
     /// A tick's first stage: the views that failed for lack of memory, and that some worker would try again.
@@ -88,6 +90,7 @@ impl StageSummary {
         self.left.extend(other.left);
         merge_by(&mut self.floors, other.floors, Ord::max);
         self.covered = self.covered.union(&other.covered);
+        merge_by(&mut self.least_depths, other.least_depths, Ord::min);
         merge_by(&mut self.faults, other.faults, Ord::min);
         self.might_fit.extend(other.might_fit);
         self.in_background.extend(other.in_background);

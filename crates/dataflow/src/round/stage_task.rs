@@ -88,6 +88,7 @@ impl StageTask {
         match self {
             StageTask::Host => Job::host(context),
             StageTask::Sample => Job::sample(context),
+            StageTask::Derive if context.own.program.step.is_some() => Job::seed(context),
             StageTask::Derive => Job::derive(context),
             StageTask::Reduce => Ok(Job::unstage(context)),
             StageTask::Audit => {

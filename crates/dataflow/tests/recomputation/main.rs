@@ -3,10 +3,12 @@
 //! `SEEDS=1000` runs more seeds than the default, and `FIRST_SEED` picks where they start.
 
 mod histories;
+mod recursions;
 mod simulation;
 mod views;
 
 use dataflow::Tuning;
+use recursions::RECURSIVE_VIEWS;
 use simulation::{Outcome, Seen, Simulation, Storm, Weather};
 use views::{KEY_KEEPING_VIEWS, SLICED_VIEWS, VIEWS, View};
 
@@ -135,6 +137,36 @@ fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
         }
     }
     println!("{seen:?}");
+    assert!(seen.answers > 0 && seen.emptied > 0, "{seen:?}");
+}
+
+#[test]
+fn recursions_are_right_in_any_order_of_steps_and_when_they_lag() {
+    for tuning in [Tuning::default(), Tuning { allowance_updates: 300, ..Tuning::default() }] {
+        run_with(RECURSIVE_VIEWS, Weather { failures: false, absences: false, new_views: true, tuning });
+    }
+}
+
+#[test]
+fn recursions_stay_right_through_failures_returns_new_views_and_hot_keys() {
+    for allowance_updates in [2_500, 500_000] {
+        let tuning = feverish(Tuning { allowance_updates, ..Tuning::default() });
+        let seen = run_with(RECURSIVE_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
+        assert!(seen.lagging > 0 && seen.cut_rebuilds > 0 && seen.restored_tails > 0 && seen.spread_in_tables > 0);
+    }
+}
+
+#[test]
+fn recursions_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
+    let mut seen = Seen::default();
+    for seed in seeds(12) {
+        println!("seed {seed}");
+        let tuning = Tuning { held_history_percent: 5000, ..if seed % 2 == 0 { tight() } else { Tuning::default() } };
+        let weather = Weather { failures: seed % 3 == 0, absences: false, new_views: true, tuning };
+        for is_tight in [false, true] {
+            Simulation::run_with_shortages(seed, weather, is_tight, RECURSIVE_VIEWS, &mut seen);
+        }
+    }
     assert!(seen.answers > 0 && seen.emptied > 0, "{seen:?}");
 }
 

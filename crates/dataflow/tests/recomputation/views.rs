@@ -62,20 +62,20 @@ pub fn bag(updates: impl IntoIterator<Item = (Row, i64)>) -> Bag {
     bag
 }
 
-fn binary(left: usize, operator: Operator, right: usize) -> Expression {
+pub fn binary(left: usize, operator: Operator, right: usize) -> Expression {
     Arc::new(BinaryExpr::new(Arc::new(Column::new("", left)), operator, Arc::new(Column::new("", right))))
 }
 
 /// `(group; id, amount)`
-fn by_group(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
+pub fn by_group(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
     plan.derive(plan.get(FACTS)?.project([1, 0, 2])?, 1, None)
 }
 
-fn project(rows: &Bag, columns: &[usize]) -> Bag {
+pub fn project(rows: &Bag, columns: &[usize]) -> Bag {
     bag(rows.iter().map(|(row, count)| (columns.iter().map(|&column| row[column]).collect(), *count)))
 }
 
-fn join(left: &Bag, right: &Bag) -> Bag {
+pub fn join(left: &Bag, right: &Bag) -> Bag {
     let pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
     let pairs = pairs.filter(|((left, _), (right, _))| left[0] == right[0]);
     bag(pairs.map(|((left, m), (right, n))| ([&left[..], &right[1..]].concat(), m * n)))
@@ -87,12 +87,12 @@ fn groups(rows: &Bag, keys: usize) -> BTreeMap<Row, Vec<(Row, i64)>> {
     groups
 }
 
-fn positive(rows: Bag) -> Bag {
+pub fn positive(rows: Bag) -> Bag {
     rows.into_iter().filter(|(_, count)| *count > 0).collect()
 }
 
 /// The count, the sum of the last column, and how many of its values are not NULL.
-fn sums(rows: &Bag, keys: usize) -> Option<Bag> {
+pub fn sums(rows: &Bag, keys: usize) -> Option<Bag> {
     let mut sums = Bag::new();
     for (key, rows) in groups(rows, keys) {
         let count: i64 = rows.iter().map(|(_, count)| count).sum();
@@ -107,7 +107,7 @@ fn sums(rows: &Bag, keys: usize) -> Option<Bag> {
     Some(sums)
 }
 
-fn sum_of(plan: &mut Plan, flow: Flow, keys: usize) -> Result<ArrangementId, PlanError> {
+pub fn sum_of(plan: &mut Plan, flow: Flow, keys: usize) -> Result<ArrangementId, PlanError> {
     plan.derive(flow, keys, Some(Reducer::Accumulate(vec![DataType::Int64])))
 }
 

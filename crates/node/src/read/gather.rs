@@ -170,7 +170,7 @@ impl Serving {
     /// Whether an arrangement may be computed again with other hot keys. A table's are saved.
     fn may_be_laid_out_anew(&self, id: ArrangementId) -> bool {
         let progress = self.core.progress.borrow();
-        progress.catalog.plan().arrangement(id).is_some_and(|it| matches!(it.origin, Origin::Derived { .. }))
+        progress.catalog.plan().arrangement(id).is_some_and(|it| !it.is_table())
     }
 
     /// Completes a while after it is first awaited. After a new generation it never does, as views may be computed again.

@@ -117,7 +117,7 @@ impl Catalog {
             Origin::Table | Origin::Upsert => {
                 return Some(format!("  {id} table {}", self.by_id(repr::RelationId(id.0))?.name));
             }
-            Origin::Derived { .. } => arrangement.noun(),
+            Origin::Derived { .. } | Origin::Recursive(_) => arrangement.noun(),
         };
         let types =
             |columns: &[trace::Column]| listed(columns.iter().map(|column| SqlType::of(&column.data_type)), ", ");

@@ -214,7 +214,7 @@ fn what_is_not_supported_is_refused_by_name() {
         (view("SELECT random() FROM parcels"), "random()"),
         (view("SELECT now() FROM parcels"), "now()"),
         (view("SELECT lag(id, id) OVER (ORDER BY id) FROM parcels"), "lag()"),
-        (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
+        (view("WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT DISTINCT * FROM r) SELECT * FROM r"), "RECURSIVE"),
         (view("SELECT to_number(note, '999') FROM parcels"), "to_number"),
         ("SELECT lag(id, NULL) OVER () FROM parcels".into(), "lag()"),
         ("SELECT nth_value(id, -1) OVER () FROM parcels".into(), "greater than zero"),
