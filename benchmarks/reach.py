@@ -8,9 +8,8 @@ import time
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
-
 from harness import Producer
+from numpy.typing import NDArray
 
 from .rig import Rig, parser, print_heading, print_row, started
 

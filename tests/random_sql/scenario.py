@@ -129,6 +129,7 @@ def make(seed, queries):
         way = "select" if any(call in query.sql() for call in ONLY_ONCE) else way
         # A large table that met itself would take too long.
         is_read_once = query.sql(for_reference=True).count("t0 ") == 1 and not WITH_USED_TWICE.search(query.sql())
+        is_read_once &= not ("RECURSIVE" in query.sql() and "UNION ALL" in query.sql())
         if not is_large or (is_read_once and len(query.sql()) < 600):
             start, has_parameters = chance.choice([0, 0, 0, 1, 1, 3]), way == "select" and chance.random() < 0.6
             watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))

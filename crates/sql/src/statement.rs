@@ -357,6 +357,7 @@ pub(crate) fn parse_type(text: &str) -> Result<ast::DataType> {
 
 fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
     clauses::refuse_frame_exclusion(&tokens)?;
+    clauses::refuse_other_recursion(&tokens)?;
     let tokens = respell::for_standard_parser(tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);

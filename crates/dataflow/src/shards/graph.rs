@@ -42,7 +42,7 @@ impl Graph {
         }
         for readers in graph.readers.values_mut() {
             let lone_branch = |id: &ArrangementId| match &programs[id].branches[..] {
-                [branch] => Some((*id, &**branch)),
+                [branch] if programs[id].step.is_none() => Some((*id, &**branch)),
                 _ => None,
             };
             readers.slicings = Slicing::all_of(&Vec::from_iter(readers.all.iter().filter_map(lone_branch)));

@@ -4,9 +4,11 @@
 //! the compiler shows a field that is not accounted for. A field that is `_` is either acted on by whoever runs the
 //! statement, or only says how it was spelled. Queries and writes are taken apart by the binder.
 
+use sqlparser::tokenizer::Token;
+
 use super::{TokenWithSpan, is_word};
 use crate::bind::{refuse, refuse_foreign};
-use crate::{Result, ast};
+use crate::{Error, Result, ast};
 
 pub fn check(statement: &ast::Statement) -> Result<()> {
     use ast::Statement as Ast;
@@ -92,4 +94,23 @@ fn set(set: &ast::Set) -> Result<()> {
         ast::Set::SetNames { charset_name: _, collation_name } => refuse_foreign(&[collation_name.is_some()]),
         _ => Ok(()),
     }
+}
+
+/// Refuses by name the forms of recursion that the standard parser lacks.
+pub fn refuse_other_recursion(tokens: &[TokenWithSpan]) -> Result<()> {
+    let Some(start) = tokens.iter().position(|token| is_word(token, "recursive")) else { return Ok(()) };
+    let has_words = |at: usize, words: &[&str]| {
+        words.iter().zip(at..).all(|(word, at)| tokens.get(at).is_some_and(|token| is_word(token, word)))
+    };
+    if has_words(0, &["create"]) && has_words(start, &["recursive", "view"]) {
+        return Err(Error::unsupported("CREATE RECURSIVE VIEW").with_hint("Write WITH RECURSIVE in the view's query."));
+    }
+    for at in (start + 1..tokens.len()).filter(|&at| tokens[at - 1].token == Token::RParen) {
+        let is_search = ["depth", "breadth"].iter().any(|order| has_words(at, &["search", order, "first"]));
+        let mut after_columns = (at + 2..tokens.len()).step_by(2).filter(|&at| tokens[at].token != Token::Comma);
+        if is_search || has_words(at, &["cycle"]) && after_columns.next().is_some_and(|at| has_words(at, &["set"])) {
+            return Err(Error::unsupported("SEARCH or CYCLE").with_hint("Carry the path in a column, as an array."));
+        }
+    }
+    Ok(())
 }

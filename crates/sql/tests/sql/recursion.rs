@@ -11,3 +11,39 @@ fn a_limit_ends_a_recursion_that_would_not_end() {
     let circling = "WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT dst FROM r JOIN lanes ON src = n)";
     assert_eq!(engine.rows(&format!("{circling} SELECT n FROM r WHERE n > 0 LIMIT 3")), "1; 1; 1");
 }
+
+#[test]
+fn a_change_to_a_cyclic_graph_costs_what_it_changes() {
+    let work_of_a_change = |depots: usize| {
+        let mut engine = Engine::new(&format!(
+            "CREATE TABLE lanes (src INT, dst INT) WITH (key = 'src');
+             INSERT INTO lanes SELECT n, (2 * n + m) % {depots} FROM generate_series(0, {depots} - 1) n, generate_series(0, 1) m;
+             INSERT INTO lanes VALUES (5, -1), (-1, -2), (-2, -1), (-2, 5);
+             CREATE MATERIALIZED VIEW v AS
+                 WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r JOIN lanes ON src = n) SELECT * FROM r"
+        ));
+        assert_eq!(engine.rows("SELECT count(*) FROM v"), (depots + 2).to_string());
+        let before = engine.work_updates();
+        engine.run("INSERT INTO lanes (src, dst, _diff) VALUES (5, -1, -1)").unwrap();
+        assert_eq!(engine.rows("SELECT count(*) FROM v"), depots.to_string());
+        engine.work_updates() - before
+    };
+    // All the depots are one strongly connected component.
+    let (small, large) = (work_of_a_change(1 << 8), work_of_a_change(1 << 16));
+    assert!(large <= 2 * small, "{small} and {large}");
+}
+
+#[test]
+fn the_forms_that_are_not_supported_are_refused_by_name() {
+    let mut engine = Engine::new("CREATE TABLE t (n INT)");
+    let with = "WITH RECURSIVE r (a, b) AS (SELECT 1, 1 UNION SELECT b, a FROM r)";
+    for (statement, name) in [
+        (format!("{with} SEARCH DEPTH FIRST BY a SET place SELECT * FROM r"), "SEARCH"),
+        (format!("{with} CYCLE a, b SET is_cycle USING path SELECT * FROM r"), "CYCLE"),
+        ("CREATE RECURSIVE VIEW r (n) AS SELECT 1".to_owned(), "RECURSIVE VIEW"),
+    ] {
+        let refusal = engine.refusal(&statement);
+        assert!(refusal.starts_with("0A000") && refusal.contains(name), "{refusal}");
+    }
+    assert_eq!(engine.rows(&format!("{with} SELECT (a) cycle, b FROM r")), "1|1");
+}

@@ -53,7 +53,10 @@ fn searched(numbers: Range<u64>, nodes: u64) -> (i64, i64) {
             has_grown |= reached[src as usize] && !std::mem::replace(&mut reached[dst as usize], true);
         }
     }
-    (0..).zip(reached).filter(|(_, is_reached)| *is_reached).fold((0, 0), |(count, sum), (node, _)| (count + 1, sum + node))
+    (0..)
+        .zip(reached)
+        .filter(|(_, is_reached)| *is_reached)
+        .fold((0, 0), |(count, sum), (node, _)| (count + 1, sum + node))
 }
 
 /// The process's, in Linux's ticks of 10 ms.
@@ -115,7 +118,12 @@ fn main() {
             let status = std::fs::read_to_string("/proc/self/status").expect("this runs on Linux");
             let resident = status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or_default();
             let build = began - building;
-            println!("build {build:.1?}; ms {} / {} / {}; CPU {cpu_us:.0} µs a change; {resident}", at(50), at(99), at(100));
+            println!(
+                "build {build:.1?}; ms {} / {} / {}; CPU {cpu_us:.0} µs a change; {resident}",
+                at(50),
+                at(99),
+                at(100)
+            );
         }
     };
     timely::execute(timely::Config::process(args.workers), job).expect("the workers start");
