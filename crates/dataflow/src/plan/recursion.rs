@@ -173,5 +173,5 @@ impl Arrangement {
 }
 
 fn not_linear() -> PlanError {
-    PlanError::new("the recursive term of WITH RECURSIVE groups its own rows, ranks them, or compares them with now()")
+    PlanError::new("WITH RECURSIVE compares its recursive rows with now(), or with a subquery other than in equalities")
 }

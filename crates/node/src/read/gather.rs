@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::Trouble;
-use dataflow::{HotKeys, Origin};
+use dataflow::HotKeys;
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};

@@ -39,6 +39,12 @@ impl Maintainer<'_> {
         Ok(Rows { unique: identity.is_some(), ..rows })
     }
 
+    /// Whether `rows` are made from a recursion's working rows, so that no reducer may read them.
+    pub(super) fn is_of_working_rows(&self, rows: &Rows) -> bool {
+        let reads = |working| rows.base.inputs().into_iter().any(|input| self.plan.upstream(input).contains(working));
+        self.working.iter().any(|(_, working)| reads(working))
+    }
+
     pub(super) fn working_rows(&self, number: usize, columns: &[Column]) -> Result<Rows> {
         let working = self.working.iter().rfind(|it| it.0 == number).map(|it| it.1);
         Ok(Rows::of(self.plan.get(working.ok_or_else(|| Error::internal("a step has no working rows"))?)?, columns))

@@ -33,7 +33,8 @@ impl Maintainer<'_> {
             condition.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
         let is_threshold = (groups.is_single() || groups.aggregated)
             && groups.is_unique_on(&group_keys)
-            && !many.is_unique_on(&values);
+            && !many.is_unique_on(&values)
+            && !self.is_of_working_rows(many);
         let ([test], [], true) = (&condition.rest[..], &groups.among(needed)[..], is_threshold) else {
             return Ok(None);
         };
