@@ -22,7 +22,20 @@ def change(node, lanes, diff):
     node.sql("INSERT INTO lanes (src, dst, _diff) VALUES " + ", ".join(f"({src}, {dst}, {diff})" for src, dst in lanes))
 
 
-def test_a_ring_of_a_thousand_levels_is_cut_and_mended(db):
+def outcome(node, query):
+    """A view's rows, or how it fails. A read gives up on one that is long behind, and is then made again."""
+
+    def read():
+        try:
+            return [node.sql(query)]
+        except (psycopg.errors.StatementTooComplex, psycopg.errors.OutOfMemory) as error:
+            return [f"{error.sqlstate} {error}"]
+
+    return eventually(read, 240)[0]
+
+
+@pytest.mark.slow
+def test_a_ring_of_a_thousand_levels_is_cut_and_mended(cluster, db):
     db.execute(f"{LANES}; CREATE MATERIALIZED VIEW v AS {REACHED}")
     db.execute("INSERT INTO lanes SELECT n, n % 1200 + 1 FROM generate_series(0, 1200) n")
     for statement, count in [
@@ -32,21 +45,21 @@ def test_a_ring_of_a_thousand_levels_is_cut_and_mended(db):
         ("INSERT INTO lanes VALUES (0, 600)", 1201),
     ]:
         db.execute(statement)
-        assert db.execute("SELECT count(*) FROM v").fetchall() == [(count,)], statement
+        assert outcome(cluster[0], "SELECT count(*) FROM v") == [(count,)], statement
     assert db.execute(f"SELECT count(*) FROM ({REACHED}) r").fetchall() == [(1201,)]
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("cycle", "words"), [("(2, 1)", "after 10000 levels"), ("(2, 2), (2, 2)", "copies of a row")])
-def test_a_recursion_that_does_not_end_fails_its_view_alone_until_the_cycle_is_retracted(db, cycle, words):
+@pytest.mark.parametrize(("cycle", "words"), [("(2, 1)", "after 4000 levels"), ("(2, 2), (2, 2)", "copies of a row")])
+def test_a_recursion_that_does_not_end_fails_its_view_alone_until_the_cycle_is_retracted(cluster, db, cycle, words):
     db.execute(f"""{LANES}; INSERT INTO lanes VALUES (0, 1), (1, 2);
         CREATE MATERIALIZED VIEW paths AS {REACHED.replace("UNION", "UNION ALL")}; CREATE MATERIALIZED VIEW v AS {REACHED}""")
     db.execute(f"INSERT INTO lanes VALUES {cycle}, (0, 3)")
     assert db.execute("SELECT * FROM v ORDER BY 1").fetchall() == [(0,), (1,), (2,), (3,)]
-    with pytest.raises(psycopg.errors.StatementTooComplex, match=words):
-        db.execute("SELECT * FROM paths")
+    failure = outcome(cluster[0], "SELECT * FROM paths")
+    assert failure.startswith("54001") and words in failure
     db.execute("DELETE FROM lanes WHERE src = 2")
-    assert db.execute("SELECT * FROM paths ORDER BY 1").fetchall() == [(0,), (1,), (2,), (3,)]
+    assert outcome(cluster[0], "SELECT * FROM paths ORDER BY 1") == [(0,), (1,), (2,), (3,)]
 
 
 @pytest.mark.slow
@@ -59,8 +72,7 @@ def test_paths_that_explode_empty_their_view_and_no_node_passes_its_limit(start_
         SELECT depot FROM r""")
     generation = node.status()["generation"]
     node.sql("INSERT INTO lanes VALUES (1, 1), (1, 0), (0, 0)")
-    with pytest.raises(psycopg.errors.OutOfMemory, match="paths"):
-        node.sql("SELECT count(*) FROM paths")
+    assert outcome(node, "SELECT count(*) FROM paths").startswith('53200 "paths"')
     assert node.sql("SELECT count(*) FROM v") == [(2,)]
     node.sql("DELETE FROM lanes WHERE (src, dst) <> (0, 1)")
     eventually(lambda: node.sql("SELECT count(*) FROM paths") == [(2,)], 120)
@@ -83,7 +95,7 @@ def test_a_recursion_beside_a_hot_key_outlasts_failures_a_join_a_rewrite_and_a_b
         change(node, old, -1)
         change(node, new, 1)
         lanes.extend(new)
-        assert node.sql("SELECT * FROM v ORDER BY 1") == reached(lanes)
+        assert outcome(node, "SELECT * FROM v ORDER BY 1") == reached(lanes)
         return node.sql("SELECT current_tick()")[0][0]
 
     with Subscriber(node, "SELECT * FROM v") as subscriber:
@@ -101,8 +113,8 @@ def test_a_recursion_beside_a_hot_key_outlasts_failures_a_join_a_rewrite_and_a_b
     eventually(lambda: node.sql("SELECT 1 FROM v LIMIT 1"))
     churn()
 
-    copy = start_cluster("new", nodes=1)[0]
+    copy = start_cluster("new", nodes=2, workers=1)[0]
     for command, at in (("backup", node), ("restore", copy)):
         done = deltrie(command, tmp_path / "backup", "--at", at.address)
         assert done.returncode == 0, done.stderr
-    assert copy.sql("SELECT * FROM v ORDER BY 1") == reached(lanes)
+    assert outcome(copy, "SELECT * FROM v ORDER BY 1") == reached(lanes)

@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int32Array, UInt32Array};
 use arrow::datatypes::Int32Type;
-use datafusion_common::DataFusionError;
 use repr::{HashRanges, SqlState, Time};
 use trace::{Batch, Read, Snapshot, Times, Updates};
 
@@ -306,7 +305,7 @@ impl Levels {
                 false => format!("has more than {MAX_COPIES} copies of a row at one level"),
             };
             let error = repr::Error::new(SqlState::new(b"54001"), format!("a recursion {excess}: is there a cycle?"));
-            let (failed, message) = (failed.of(history, span)?, DataFusionError::from(error).to_string());
+            let (failed, message) = (failed.of(history, span)?, error.raise().strip_backtrace());
             errors.push(error_rows(&failed, vec![message; failed.len()], &[])?);
         }
         kept.of(history, span)

@@ -9,8 +9,8 @@ use crate::logical_plan::{Branch, JoinKind, Recursion, Tree};
 use crate::scalar::Column;
 use crate::{Error, Result};
 
-/// A view fails if it has a deeper row. This lets a series of days run for 27 years, and a cycle shows within seconds.
-const MAX_DEPTH: i32 = 10_000;
+/// A view fails if it has a deeper row. A series of days can run for ten years, and a cycle shows after some thousands of exchanges.
+const MAX_DEPTH: i32 = 4_000;
 
 impl Maintainer<'_> {
     pub(super) fn recursion(&mut self, columns: &[Column], branches: &[Branch], recursion: &Recursion) -> Result<Rows> {
