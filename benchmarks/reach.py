@@ -20,7 +20,7 @@ HUB_SHARE = 100
 ROOTS = range(1, 11)
 VIEWS = f"""
     CREATE MATERIALIZED VIEW reached AS WITH RECURSIVE r (node) AS (
-        SELECT generate_series({ROOTS[0]}, {ROOTS[-1]}) UNION SELECT dst FROM r JOIN edges ON src = node) TABLE r;
+        SELECT generate_series({ROOTS[0]}, {ROOTS[-1]}) UNION SELECT dst FROM r JOIN edges ON src = node) SELECT * FROM r;
     CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(node) FROM reached"""
 CHECKS = 5
 SEND_EVERY_SECONDS = 0.1
@@ -58,7 +58,7 @@ def run(rig: Rig, size: int, flags: argparse.Namespace) -> None:
     with rig.cluster[0].connect() as db, Producer(rig.cluster[0], "edges") as producer:
         began = time.monotonic()
         db.execute(VIEWS)
-        answers = [(0, db.execute("TABLE total").fetchall())]
+        answers = [(0, db.execute("SELECT * FROM total").fetchall())]
         build_seconds = time.monotonic() - began
 
         began, cpu, replaced, waits = time.monotonic(), rig.cpu_seconds(), 0, []
@@ -71,7 +71,7 @@ def run(rig: Rig, size: int, flags: argparse.Namespace) -> None:
             changes = pa.concat_tables([updates(old, nodes, -1), updates(new, nodes, 1)])
             producer.write(len(answers), changes.combine_chunks().to_batches()[0])
             replaced = due
-            answers.append((replaced, db.execute("TABLE total").fetchall()))
+            answers.append((replaced, db.execute("SELECT * FROM total").fetchall()))
             waits.append(time.monotonic() - oldest_due)
         cpu = rig.cpu_seconds() - cpu
     for position in np.linspace(0, len(answers) - 1, CHECKS, dtype=int):

@@ -60,7 +60,7 @@ def query(world, is_materialized):
     def recursive():
         # Its own name may hide a relation, or be one that a relation takes later.
         step = f"SELECT y.n + 1 FROM {own} AS y JOIN (SELECT count({first}) AS m FROM {name}) AS z ON y.n < least(z.m, 4)"
-        return f"WITH RECURSIVE {own} (n) AS (SELECT 0 {world.pick('UNION', 'UNION ALL')} {step}) TABLE {own}", counted
+        return f"WITH RECURSIVE {own} (n) AS (SELECT 0 {world.pick('UNION', 'UNION ALL')} {step}) SELECT n FROM {own}", counted
 
     return world.pick(
         *[(inner, columns)] * 5,
