@@ -39,11 +39,23 @@ It also lets a count be judged once: most cycles double it, and it would overflo
 
 **Waits are charged to nobody.** At the allowance's 2 ms a stage, 60 levels would use the period that all views share. A tick gives its recursions 256 exchanges or 200 ms, and they go on in the background.
 
-**The limit is 4,000 levels.** The design had 1,000, which is under three years of days. We tried 10,000: on a machine at five times its cores, a cycle of two edges took 24 s to show.
+**The limit is 4,000 levels.** The design had 1,000, which is under three years of days. We tried 10,000: on a machine at four times its cores, a cycle of two edges took 24 s to show.
 
 **One-off queries** plan the step anew for each level, and its rows narrow the scans, so that ancestors are found by lookups. A step that reads no relation is compiled once.
 
-MEASURED
+## Measured
+
+`benchmarks/reach.py`: what ten roots reach among 10 million random edges on 2.5 million nodes, with a hub at 1% of the edges' starts and ends. 10,000 changes a second are sent every 100 ms, for 10 s, and
+breadth-first search checks the answers. `peers/dd`'s `reach` has the same graph and pace. Each ran twice, on eight cores, and not alternately.
+
+| | Build, s | Oldest change to answer, ms: median / worst | CPU µs a change | MB |
+| --- | --- | --- | --- | --- |
+| Deltrie: three nodes of one worker, with copies, syncs and debug assertions | 3.9, 5.1 | 122 / 282, 171 / 264 | 64, 86 | 131, 141 in arrangements |
+| Differential dataflow: three workers in one process, a release build | 2.9, 3.3 | 113 / 125, 113 / 127 | 36, 38 | 588, 581 resident |
+
+The first 100 ms of each wait is the batch's. Deltrie's build starts from a loaded table, and the peer's includes making the edges. A release build of Deltrie was not measured.
+
+Depth is the cost. On a machine at three to five times its cores, a view of 3,653 days took 2.6 s to build. A cycle under `UNION ALL` took 23 s to reach 4,000 levels and then be retracted.
 
 ## What failed
 
