@@ -444,9 +444,12 @@ impl Arrangement {
 
     /// What is done to compute it, in words for a person, unless it is a table.
     pub fn operations(&self) -> Option<Vec<&'static str>> {
-        let Origin::Derived { flow, .. } = &self.origin else { return None };
         let mut operations = Vec::new();
-        flow.list_operations(&mut operations);
+        match &self.origin {
+            Origin::Table | Origin::Upsert => return None,
+            Origin::Derived { flow, .. } => flow.list_operations(&mut operations),
+            Origin::Recursive(recursion) => recursion.flows().for_each(|flow| flow.list_operations(&mut operations)),
+        }
         operations.push(if self.noun() == "rows" { "arrange" } else { self.noun() });
         Some(operations)
     }

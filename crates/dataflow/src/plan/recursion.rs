@@ -49,6 +49,11 @@ impl Recursion {
         self.definition.identity.is_some()
     }
 
+    pub(super) fn flows(&self) -> impl Iterator<Item = &Flow> {
+        let inner = self.inner.iter().map(|(.., flow)| flow);
+        [&self.definition.anchor].into_iter().chain(inner).chain([&self.definition.step])
+    }
+
     pub(super) fn inputs(&self) -> Vec<ArrangementId> {
         let mut inputs = self.definition.anchor.inputs();
         inputs.extend(self.outer.values());

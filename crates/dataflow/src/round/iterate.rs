@@ -141,7 +141,7 @@ impl Round {
             return Ok(Progress::Blocked);
         }
         observer::turn_to(id);
-        allowance.turn_to(members.account(id));
+        allowance.turn_to_member(id, members.account(id));
         let cost_before = turn.read_updates();
         let outcome = members.attempt(id, || turn.step(), arrangements)?;
         arrangements[id].work_updates += (turn.read_updates() - cost_before) as u64;
