@@ -6,9 +6,9 @@ Each function takes the `Queries` that is making the statement. Every query stil
 from dataclasses import replace
 
 from .expressions import MOST_ROWS, Draw
-from .operations import COMPARISONS
+from .operations import COMPARISONS, MayFail
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, INT, INTEGERS, TEXT, literal
+from .values import BIG, BOOL, INT, INTEGERS, TEXT, TIMES, family, literal
 
 # A view can't have these.
 ONLY_ONCE = ("random()",)
@@ -157,4 +157,35 @@ def whole_row(queries, context):
     return Node("query", f"SELECT jsonb_typeof(to_jsonb({alias})) AS c FROM {{0}}", (source,))
 
 
+def nearest(queries, context):
+    """An as-of join in one of its spellings. PostgreSQL is told ASOF as LATERAL, and no tied row shows more than its value."""
+    chance = queries.chance
+    left, ours = queries.source(replace(context, depth=context.depth + chance.randint(0, 1)))
+    right, theirs = queries.single(context)
+    ours = [column for column in ours if "." in column.text]
+    pairs = [(a, b) for a in ours for b in theirs if b.sort in family(a.sort)]
+    if not pairs:
+        raise MayFail
+    *keys, (bound, value) = (chance.choice(pairs) for _ in range(chance.choice([1, 2, 2, 2, 3])))
+    operator = chance.choice(["<", "<=", ">", ">="])
+    tests = [Node(BOOL, f"{{0}} {chance.choice(['=', '=', 'IS NOT DISTINCT FROM'])} {{1}}", key) for key in keys]
+    on = listed([*tests, Node(BOOL, f"{{0}} {operator} {{1}}", (value, bound))], " AND ")
+    direction, kind = " DESC" * operator.startswith("<"), chance.choice(["JOIN", "LEFT JOIN"])
+    items, _ = queries.items(chance.sample(ours, chance.randint(1, min(3, len(ours)))))
+    other = chance.choice(theirs)
+    parts = items, left, right, on, value, other, Draw(chance, chance.choice([ours, theirs]), 1).of(BOOL)
+    first = f"SELECT {{4}} AS v, {{5}} AS w FROM {{2}} WHERE {{3}} @ ORDER BY {{4}}{direction}, {{5}} LIMIT 1"
+    lateral = f"FROM {{1}} {kind} LATERAL ({first}) n ON true"
+    spelling = chance.choice(["asof", "asof", "lateral", "scalar"])
+    if spelling == "asof":
+        reference = f"SELECT {{0}}, n.v AS v {lateral.replace('@', '')}"
+        return Node("query", f"SELECT {{0}}, {{4}} AS v FROM {{1}} ASOF {kind} {{2}} ON {{3}}", parts, reference)
+    extra = chance.choice(["", "AND {6}"])
+    if spelling == "lateral" or value.sort not in [*INTEGERS, *TIMES, TEXT]:
+        return Node("query", f"SELECT {{0}}, n.* {lateral.replace('@', extra)}", parts)
+    extreme = chance.choice(["max" if direction else "min"] * 4 + ["min", "max"])
+    return Node("query", f"SELECT {{0}}, (SELECT {extreme}({{4}}) FROM {{2}} WHERE {{3}} {extra}) AS v FROM {{1}}", parts)
+
+
 WHOLE_QUERIES = [whole_row, agreeing, agreeing, agreeing, of_constants, without_parentheses, without_parentheses, repeated]
+WHOLE_QUERIES += [nearest] * 3

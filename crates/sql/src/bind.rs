@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod array;
+mod as_of;
 mod builtin;
 mod bytes;
 mod call;

@@ -14,6 +14,7 @@ mod draw;
 mod hoist;
 mod join_order;
 mod lineage;
+mod nearest;
 mod pushdown;
 mod recursion;
 mod unique;
@@ -31,6 +32,7 @@ use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameU
 use repr::SqlType;
 
 pub use decorrelate::Dependent;
+pub use nearest::Approach;
 pub use recursion::Recursion;
 pub use weigh::{Counts, Terms, Weight, add_up};
 

@@ -10,6 +10,7 @@ pub mod build;
 mod compile;
 mod metered;
 mod opaque;
+mod order;
 mod short_circuit;
 pub mod wire;
 

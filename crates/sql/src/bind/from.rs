@@ -49,8 +49,8 @@ impl Binder<'_> {
         use ast::JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
         let ast::TableWithJoins { relation, joins } = item;
         let Source { mut tree, mut names, order } = self.factor(relation, before)?;
-        for join @ ast::Join { relation, global, join_operator } in joins {
-            refuse_foreign(&[*global])?;
+        // The parser has no place for the word ASOF, and is given it as GLOBAL.
+        for join @ &ast::Join { ref relation, global: is_as_of, ref join_operator } in joins {
             let Source { tree: mut right, names: right_names, order: _ } =
                 self.factor(relation, &[before, &names].concat())?;
             let (kind, constraint) = match join_operator {
@@ -64,6 +64,7 @@ impl Binder<'_> {
             }
             let swapped = matches!(join_operator, Right(_) | RightOuter(_));
             if swapped || kind == JoinKind::Full {
+                refuse(&[(is_as_of, "an ASOF RIGHT or FULL join")])?;
                 refuse(&[(!right.free_columns().is_disjoint(&tree.columns()), "LATERAL in a RIGHT or FULL join")])?;
             }
             if swapped {
@@ -78,18 +79,34 @@ impl Binder<'_> {
             (tree, names) = match constraint {
                 ast::JoinConstraint::On(on) => {
                     let names = both(names, right_names)?;
-                    (self.within(Scope::of(names.clone()), |binder| binder.join_on(tree, kind, right, on))?, names)
+                    (
+                        self.within(Scope::of(names.clone()), |binder| {
+                            binder.join_on(tree, (kind, is_as_of), right, on)
+                        })?,
+                        names,
+                    )
                 }
                 _ => {
                     let shared = shared_names(constraint, &names, &right_names)?;
-                    self.join_using((tree, names), kind, swapped, (right, right_names), &shared)?
+                    self.join_using((tree, names), (kind, is_as_of), swapped, (right, right_names), &shared)?
                 }
             };
         }
         Ok(Source { tree, names, order: if joins.is_empty() { order } else { Vec::new() } })
     }
 
-    fn join_on(&mut self, mut left: Tree, kind: JoinKind, mut right: Tree, on: &ast::Expr) -> Result<Tree> {
+    fn join_on(
+        &mut self,
+        mut left: Tree,
+        (kind, is_as_of): (JoinKind, bool),
+        mut right: Tree,
+        on: &ast::Expr,
+    ) -> Result<Tree> {
+        if is_as_of {
+            let condition = self.condition(on)?;
+            refuse(&[(!self.scope().subqueries.is_empty(), "a subquery in the condition of an ASOF join")])?;
+            return self.as_of_join(left, kind, right, vec![condition]);
+        }
         if kind == JoinKind::Inner {
             let product = self.lateral_join(left, kind, right, Vec::new())?;
             return self.filter(product, Some(on));
@@ -111,7 +128,7 @@ impl Binder<'_> {
     fn join_using(
         &mut self,
         (left, mut left_names): (Tree, Vec<Name>),
-        kind: JoinKind,
+        (kind, is_as_of): (JoinKind, bool),
         swapped: bool,
         (right, mut right_names): (Tree, Vec<Name>),
         shared: &[String],
@@ -124,7 +141,8 @@ impl Binder<'_> {
                 pair.push(find(side, None, name)?.ok_or_else(|| no_column(name))?.scalar());
                 side.iter_mut().filter(|each| each.name == *name).for_each(|each| each.merged = true);
             }
-            on.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?);
+            let operator = if is_as_of && Some(name) == shared.last() { Operator::GtEq } else { Operator::Eq };
+            on.push(self.compare(pair[0].clone(), operator, pair[1].clone())?);
             let pair = self.unify("USING", pair)?;
             let value = match kind {
                 JoinKind::Full => {
@@ -136,7 +154,8 @@ impl Binder<'_> {
             names.push(Name { table: None, name: name.clone(), column, merged: false, item: None });
         }
         names.extend(both(left_names, right_names)?);
-        Ok((self.lateral_join(left, kind, right, on)?.map(computed), names))
+        let join = if is_as_of { Self::as_of_join } else { Self::lateral_join };
+        Ok((join(self, left, kind, right, on)?.map(computed), names))
     }
 
     fn lateral_join(&mut self, left: Tree, kind: JoinKind, mut right: Tree, on: Vec<Scalar>) -> Result<Tree> {

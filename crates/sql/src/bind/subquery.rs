@@ -269,16 +269,24 @@ impl Binder<'_> {
         if values.len() != columns.len() {
             return Err(syntax(format!("the subquery has {} columns, not {}", columns.len(), values.len())));
         }
-        let compared = self.compare_rows(values, operator, columns.iter().map(Column::scalar).collect())?;
+        let listed = Vec::from_iter(columns.iter().map(Column::scalar));
+        let compared = self.compare_rows(values.clone(), operator, listed.clone())?;
         let non_null = &self.scope().non_null | &tree.non_null();
-        let doubts = match compared.comparisons().first() {
-            // Apart, each is a test of one side, and needs no join of every row with every other.
-            Some(&(value, _, listed)) => vec![listed.clone(), value.clone()],
-            None => vec![compared.clone()],
-        };
         let has_sets = self.scopes.iter().any(|scope| scope.has_sets);
-        let doubts = doubts.into_iter().filter(|doubt| has_sets || doubt.is_nullable(&non_null));
-        let doubts = doubts.map(|doubt| tree.clone().filter(vec![build::is_null(doubt)])).collect();
+        let may_be_null = |value: &Scalar| has_sets || value.is_nullable(&non_null);
+        // Apart, each is a test of one side, and needs no join of every row with every other.
+        let (sides, is_unknown) = match compared.comparisons().first() {
+            Some(&(value, _, listed)) => ([vec![listed.clone()], vec![value.clone()]], None),
+            None if values.len() > 1 && !compared.is_volatile() => {
+                ([listed, values], Some(build::is_null(compared.clone())))
+            }
+            None => ([vec![compared.clone()], Vec::new()], None),
+        };
+        let has_null = |side: Vec<Scalar>| {
+            let tests = Vec::from_iter(side.into_iter().filter(may_be_null).map(build::is_null));
+            (!tests.is_empty()).then(|| [build::or(tests)].into_iter().chain(is_unknown.clone()).collect())
+        };
+        let doubts = sides.into_iter().filter_map(has_null).map(|tests| tree.clone().filter(tests)).collect();
         Ok(Test { witnesses: tree.filter(vec![compared]), doubts, negated })
     }
 }

@@ -48,14 +48,29 @@ impl Zoned {
     }
 
     /// The arguments at which the function reaches `bound`, falls below it, reaches it again and so on, in order.
-    /// `by` has only months, or only days.
     fn crossings(self, rules: &Rules, by: Interval, bound: i64) -> Option<Vec<i64>> {
-        // Each step is undone in turn. It can cross a value only where it gives that value, or jumps.
-        let mut candidates = vec![bound];
+        let mut candidates = vec![bound.checked_sub(by.nanoseconds / 1000)?];
+        let steps = [Interval::new(0, by.days, 0), Interval::new(by.months, 0, 0)];
+        let count = if self == Self::Add { steps.len() } else { 1 };
+        for step in steps.into_iter().take(count).filter(|step| self != Self::Add || *step != Interval::ZERO) {
+            candidates = self.undone(rules, step, candidates)?;
+        }
+        let has_reached = |at| self.of(rules, by, at) >= Some(bound);
+        candidates.retain(|&at| has_reached(at) != has_reached(at.saturating_sub(1)));
+        Some(candidates).filter(|crossings| !crossings.is_empty())
+    }
+
+    /// In order, the arguments at which the function gives one of `candidates`, or jumps near one. `by` has only months, or only days.
+    fn undone(self, rules: &Rules, by: Interval, mut candidates: Vec<i64>) -> Option<Vec<i64>> {
         if self != Self::Local {
-            let (offsets, transitions) = near(rules, bound);
-            let instants = transitions.into_iter().chain([bound]);
-            candidates = instants.flat_map(|at| offsets.map(|ahead| at.saturating_add(ahead))).collect();
+            let shown = |instant: i64| {
+                let (offsets, transitions) = near(rules, instant);
+                transitions
+                    .into_iter()
+                    .chain([instant])
+                    .flat_map(move |at| offsets.map(|ahead| at.saturating_add(ahead)))
+            };
+            candidates = candidates.into_iter().flat_map(shown).collect();
             candidates.dedup();
         }
         if self == Self::Add {
@@ -71,9 +86,12 @@ impl Zoned {
         }
         candidates.sort_unstable();
         candidates.dedup();
-        let has_reached = |at| self.of(rules, by, at) >= Some(bound);
-        candidates.retain(|&at| has_reached(at) != has_reached(at.saturating_sub(1)));
-        Some(candidates).filter(|crossings| !crossings.is_empty())
+        Some(candidates)
+    }
+
+    /// As [`Self::max_setbacks`], for a sum with any interval: three at a month's end, and two by the clocks in each of its steps.
+    pub(crate) fn max_setbacks_of_any_sum(rules: &Rules) -> u8 {
+        if rules.is_fixed() { 3 } else { 3 + 2 * 2 }
     }
 
     /// The most times that the function of `now()` falls back below a value that it has reached.
@@ -192,13 +210,17 @@ mod tests {
     #[test]
     fn crossings_are_those_that_a_walk_through_time_finds() {
         const STEP: i64 = MICROS_PER_HOUR / 2;
-        let sums = [(0, -1), (0, 7), (0, -217), (0, 147), (-1, 0), (4, 0)].map(|by| (Zoned::Add, by));
+        let sums = [(0, -1), (0, 7), (0, -217), (0, 147), (-1, 0), (4, 0), (0, 0), (-1, -1), (5, -6)]
+            .map(|by| (Zoned::Add, by));
         for name in ["Europe/Paris", "America/Nuuk", "America/Havana", "Australia/Lord_Howe", "Pacific/Auckland"] {
             let rules = Rules::named(name).unwrap();
             for (function, (months, days)) in [(Zoned::Local, (0, 0)), (Zoned::Instant, (0, 0))].iter().chain(&sums) {
                 let by = Interval::new(*months, *days, 0);
                 let value = |at| function.of(&rules, by, at).unwrap();
-                let max_crossings = 1 + 2 * usize::from(function.max_setbacks(&rules, by));
+                let max_crossings = 1 + 2 * usize::from(match months * days {
+                    0 => function.max_setbacks(&rules, by),
+                    _ => Zoned::max_setbacks_of_any_sum(&rules),
+                });
                 let transitions = rules.transitions(FUTURE.0, FUTURE.0 + 730 * MICROS_PER_DAY);
                 let centres = transitions.into_iter().flat_map(|at| [at, value(at)]);
                 for bound in centres.flat_map(|centre| (-3..=3).map(move |steps| centre + steps * STEP)) {

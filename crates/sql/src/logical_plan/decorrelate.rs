@@ -11,6 +11,7 @@ use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::domain::{Copies, Domain};
+use super::nearest::Nearest;
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Recursion, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
@@ -102,6 +103,7 @@ impl Dependent<'_> {
 
     /// Adds the columns of an ungrouped `reduce` to `outer`, whose `keys` are of the domain.
     fn aggregate_for(&mut self, outer: Tree, keys: Vec<Scalar>, mut reduce: Tree, domain: &Domain) -> Tree {
+        self.keep_only_nearest(&mut reduce, domain);
         let mut zeroed = Vec::new();
         if let Tree::Reduce { aggregates, .. } = &mut reduce {
             for (column, _) in aggregates.iter_mut().filter(|(_, each)| each.function == Aggregator::Count) {
@@ -127,7 +129,7 @@ impl Dependent<'_> {
     }
 
     /// The domain's distinct values, under new columns.
-    fn values(&mut self, domain: &Domain) -> (Tree, Copies) {
+    pub(super) fn values(&mut self, domain: &Domain) -> (Tree, Copies) {
         let copies = self.copies(domain);
         let mut source = self.source.clone();
         source.drop_signs();
@@ -189,6 +191,7 @@ impl Dependent<'_> {
                 let (values, copies) = self.values(domain);
                 (self.aggregate_for(values, copies.key_values(), tree, domain), copies)
             }
+            _ if let Some(nearest) = Nearest::of(&tree, domain) => self.over_nearest(nearest, domain),
             Tree::Join(join) => self.over_join(*join, domain),
             Tree::Union { .. } | Tree::Except { .. } => self.over_branches(tree, domain),
             Tree::Recursive { columns, branches, recursion } => self.over_levels(columns, branches, recursion, domain),
@@ -379,7 +382,7 @@ fn equated(input: &Tree, predicates: &[Scalar], domain: &Domain) -> Option<Vec<S
 }
 
 /// Moves the conditions at the top of `inner` that refer to `outer` into `on`.
-fn lift_conditions(inner: Tree, outer: &Columns, on: &mut Vec<Scalar>) -> Tree {
+pub(super) fn lift_conditions(inner: Tree, outer: &Columns, on: &mut Vec<Scalar>) -> Tree {
     match inner {
         Tree::Filter { input, predicates } => {
             let (lifted, kept) = predicates.into_iter().partition::<Vec<_>, _>(|predicate| predicate.uses_any(outer));

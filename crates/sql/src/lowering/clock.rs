@@ -22,6 +22,9 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
         if part.comparisons().into_iter().any(is_unknown) {
             return Some(build::null(&SqlType::Boolean));
         }
+        if let Some(plainer) = part.comparisons().into_iter().find_map(without_difference) {
+            return Some(without_calendar(&plainer));
+        }
         let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
             matches!(clock.data_type(), SqlType::Timestamp(..) | SqlType::Date)
                 && uses_calendar(clock)
@@ -45,6 +48,28 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
     })
 }
 
+/// A comparison of `due - now()` as one of `now() - due`, and one of `current_date - due` in a calendar as one of the date itself.
+fn without_difference((difference, operator, bound): (&Scalar, Operator, &Scalar)) -> Option<Scalar> {
+    let uncast = match difference.as_call()? {
+        (Op::Kernel(Kernel::Cast), [inner]) if inner.data_type() == SqlType::Interval => inner,
+        _ => difference,
+    };
+    let (Op::Kernel(Kernel::Arithmetic(Subtract)), [left, right]) = uncast.as_call()? else { return None };
+    let is_of_times = matches!(right.data_type(), SqlType::Date | SqlType::Timestamp(_));
+    if !is_of_times || bound.uses_now() || left.uses_now() == right.uses_now() {
+        return None;
+    }
+    if right.uses_now() {
+        let since =
+            build::cast(build::arithmetic(right.clone(), Subtract, left.clone()).ok()?, &difference.data_type());
+        let negated = build::arithmetic(build::literal(0), Subtract, bound.clone()).ok()?;
+        return Some(build::test(since, operator.swap()?, build::cast(negated, &bound.data_type())));
+    }
+    let day = build::arithmetic(right.clone(), Add, bound.clone()).ok();
+    day.filter(|_| left.data_type() == SqlType::Date && uses_calendar(left))
+        .map(|day| build::test(left.clone(), operator, day))
+}
+
 /// An operand that compares the time itself is no clock. The comparison within it is dealt with instead.
 fn uses_calendar(clock: &Scalar) -> bool {
     clock.any(&mut |part| part.uses_now() && is_calendar(part))
@@ -54,6 +79,16 @@ fn uses_calendar(clock: &Scalar) -> bool {
 fn is_calendar(part: &Scalar) -> bool {
     matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_) | Kernel::Zoned(_)), _)))
         || shift(part).is_some_and(|(_, by)| by.months != 0)
+        || shift_by_row(part).is_some()
+}
+
+/// The timestamp that `clock` adds an interval of the row's to, and that interval.
+fn shift_by_row(clock: &Scalar) -> Option<(&Scalar, Scalar)> {
+    let (&Op::Kernel(Kernel::Arithmetic(op)), [inner, by]) = clock.as_call()? else { return None };
+    let is_of_row = by.data_type() == SqlType::Interval && by.as_literal().is_none() && !by.uses_now();
+    let zero = build::literal(ScalarValue::new_interval_mdn(0, 0, 0));
+    let by = || if op == Add { Some(by.clone()) } else { build::arithmetic(zero, op, by.clone()).ok() };
+    Some((inner, (is_of_row && matches!(inner.data_type(), SqlType::Timestamp(_))).then(by)??))
 }
 
 /// The timestamp that `clock` adds a literal interval to, and that interval.
@@ -126,6 +161,9 @@ fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
         ((&Op::Kernel(Kernel::Zoned(function)), [zone, by, inner]), _) => {
             reaches_in_zone(function, [zone, by, inner], bound)
         }
+        _ if let Some((inner, by)) = shift_by_row(clock) => {
+            reaches_in_zone(Zoned::Add, [&build::literal("UTC"), &by, inner], bound)
+        }
         (_, Some((inner, by))) => {
             let bound = moved(&bound, 0, by.days.checked_neg()?, -(by.nanoseconds / 1000))?;
             if by.months == 0 { reaches(inner, bound) } else { reaches_by_months(inner, by.months, bound) }
@@ -138,7 +176,6 @@ fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
 /// stretches in which it has fallen back.
 fn reaches_in_zone(function: Zoned, [name, by, clock]: [&Scalar; 3], bound: Scalar) -> Option<Scalar> {
     let zone = Zone::parse(name.as_text()?).ok()?;
-    let &ScalarValue::IntervalMonthDayNano(Some(interval)) = by.as_literal()? else { return None };
     if function == Zoned::Instant && is_midnight(clock) {
         // A later day always starts later.
         let day = day_of(build::in_zone(Zoned::Local, &zone, bound.clone()));
@@ -147,7 +184,12 @@ fn reaches_in_zone(function: Zoned, [name, by, clock]: [&Scalar; 3], bound: Scal
     }
     // No zone's clocks still go back from one day into the day before.
     let is_steady = function == Zoned::Local && is_midnight(&bound);
-    let setbacks = if is_steady { 0 } else { function.max_setbacks(zone.rules(), interval) };
+    let setbacks = match by.as_literal() {
+        _ if is_steady => 0,
+        Some(&ScalarValue::IntervalMonthDayNano(Some(interval))) => function.max_setbacks(zone.rules(), interval),
+        None if !by.uses_now() => Zoned::max_setbacks_of_any_sum(zone.rules()),
+        _ => return None,
+    };
     let has_crossed = |index| {
         let args = vec![name.clone(), by.clone(), bound.clone()];
         reaches(clock, build::kernel(Kernel::Crossing(function, index), args, clock.data_type()))

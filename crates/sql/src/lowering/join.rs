@@ -173,10 +173,16 @@ impl Maintainer<'_> {
             }
         }
         let carried = with_used(needed, &rest);
+        let (left_keys, right_keys) = sides(&condition.keys);
+        let is_many_to_many = !left.is_unique_on(&left_keys) && !right.is_unique_on(&right_keys);
         let pairs = match (&condition.keys[..], left.is_single(), right.is_single()) {
             ([], false, true) => self.with_single(&left, &right, &carried)?,
             ([], true, false) => self.with_single(&right, &left, &carried)?,
-            ([], false, false) if let Some(near) = self.within_range(&left, &right, &rest, &carried)? => near,
+            (_, false, false)
+                if is_many_to_many && let Some(near) = self.within_range(&left, &right, &across, &carried)? =>
+            {
+                near
+            }
             (keys, ..) => self.equijoin(left, right, keys, &carried)?,
         };
         self.filter(pairs, &rest, needed)

@@ -1,4 +1,4 @@
-//! Gives a key to a join that has none, if it asks that one side's value be within a fixed distance of the other's.
+//! Gives a join one more key, if it asks that one side's value be within a fixed distance of the other's.
 //!
 //! Values are cut into cells as wide as the range, which then touches at most two. A change meets only the rows of those.
 
@@ -8,14 +8,13 @@ use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::Maintainer;
-use super::join::scalars;
+use super::join::{Condition, scalars};
 use super::rows::Rows;
 use super::threshold::inequality;
 use crate::Result;
-use crate::kernel::{Arithmetic, Kernel, MICROS_PER_DAY};
-use crate::logical_plan::JoinKey;
-use crate::scalar::{Columns, Op, Scalar, build};
-use crate::types;
+use crate::kernel::{Arithmetic, Kernel};
+use crate::logical_plan::{JoinKey, with_used};
+use crate::scalar::{Columns, Scalar, build};
 
 /// That `value`, of one side, is at least or at most `base`, of the other, plus `offset`.
 struct Bound<'a> {
@@ -26,15 +25,15 @@ struct Bound<'a> {
 }
 
 impl Maintainer<'_> {
-    /// Pairs of rows, each at most once, among which are all that pass `tests`.
+    /// Pairs of rows, each at most once, that have equal keys, and among which are all that pass the `rest`.
     pub(super) fn within_range(
         &mut self,
         left: &Rows,
         right: &Rows,
-        tests: &[Scalar],
+        Condition { keys, rest }: &Condition,
         needed: &Columns,
     ) -> Result<Option<Rows>> {
-        let bounds = Vec::from_iter(tests.iter().filter_map(|test| bound(test, left, right)));
+        let bounds = Vec::from_iter(rest.iter().filter_map(|test| bound(test, left, right)));
         let mut pairs = bounds.iter().flat_map(|lower| bounds.iter().map(move |upper| (lower, upper)));
         let is_range = |(a, b): &(&Bound, &Bound)| a.is_lower && !b.is_lower && a.value == b.value && a.base == b.base;
         let Some((lower, upper)) = pairs.find(is_range) else { return Ok(None) };
@@ -55,20 +54,21 @@ impl Maintainer<'_> {
             let width = (upper.offset - lower.offset).clamp(2, i64::MAX.into()) as i64;
             build::arithmetic(clamped, Arithmetic::Divide, build::literal(width))
         };
-        let (first, columns) = (cell(lower.base, lower.offset)?, right.among(needed));
+        let (first, columns) =
+            (cell(lower.base, lower.offset)?, right.among(&with_used(needed, keys.iter().map(|key| &key.right))));
         let second = build::arithmetic(first.clone(), Arithmetic::Add, build::literal(1_i64))?;
         let copies = [first, second].map(|cell| right.flow(&[scalars(&columns), vec![cell]].concat()));
         let key = self.scratch(&SqlType::Int64);
         let copies = Rows::of(Flow::union(copies.into_iter().collect::<Result<_>>()?)?, columns.iter().chain([&key]));
         let key = JoinKey { left: cell(lower.value, 0)?, right: key.scalar(), nulls_match: false };
-        self.equijoin(left.clone(), copies, &[key], needed).map(Some)
+        self.equijoin(left.clone(), copies, &[&keys[..], &[key]].concat(), needed).map(Some)
     }
 }
 
 fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
     let (value, operator, base) = inequality(test, left, right)?;
     let is_lower = operator == Operator::Gt;
-    let ((value, less), (base, more)) = (without_offset(value), without_offset(base));
+    let ((value, less), (base, more)) = (value.without_offset(), base.without_offset());
     let is_whole = matches!(
         value.data_type(),
         SqlType::Int16 | SqlType::Int32 | SqlType::Int64 | SqlType::Date | SqlType::Timestamp(..)
@@ -79,32 +79,4 @@ fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
         offset: more - less,
         is_lower,
     })
-}
-
-/// Takes literal amounts off a whole number or a time, whose unit stays the same.
-fn without_offset(sum: &Scalar) -> (&Scalar, i128) {
-    let amount = |literal: &ScalarValue| match *literal {
-        ScalarValue::Int16(amount) => amount.map(i128::from),
-        ScalarValue::Int32(amount) => amount.map(i128::from),
-        ScalarValue::Int64(amount) => amount.map(i128::from),
-        ScalarValue::IntervalMonthDayNano(Some(by)) if by.months == 0 => {
-            Some(i128::from(by.days) * i128::from(MICROS_PER_DAY) + i128::from(by.nanoseconds / 1000))
-        }
-        _ => None,
-    };
-    let (inner, step) = match sum.as_call() {
-        Some((Op::Kernel(Kernel::Cast), [inner])) => {
-            let (from, to) = (inner.data_type(), sum.data_type());
-            let widens = types::always_converts(&from, &to) && (to.is_integer() || to.is_temporal());
-            (inner, widens.then_some(0))
-        }
-        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Add)), [inner, Scalar::Literal(by, _)])) => (inner, amount(by)),
-        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Subtract)), [inner, Scalar::Literal(by, _)])) => {
-            (inner, amount(by).map(|by| -by))
-        }
-        _ => (sum, None),
-    };
-    let Some(step) = step else { return (sum, 0) };
-    let (inner, offset) = without_offset(inner);
-    (inner, offset + step)
 }

@@ -5,10 +5,11 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::spelling::is_keyword;
 use super::tokens::tokenize;
 use super::{is_word, source_text};
-use crate::Result;
+use crate::{Error, Result};
 
 /// The same statement, or one with the same effect and tag.
 pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    global_for_as_of(&mut tokens)?;
     match &mut tokens[..] {
         // These do nothing, whatever their options and tables.
         [first, ..] if is_word(first, "vacuum") => return tokenize("VACUUM"),
@@ -34,6 +35,28 @@ pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWi
         }
     }
     Ok(tokens)
+}
+
+/// The parser knows `ASOF JOIN` only in another form, but has a mark for a join that is `GLOBAL`, which we refuse.
+fn global_for_as_of(tokens: &mut [TokenWithSpan]) -> Result<()> {
+    for at in 1..tokens.len() {
+        let mut kind = tokens[at + 1..]
+            .iter()
+            .take(3)
+            .skip_while(|it| is_any(it, &["inner", "left", "right", "full", "outer", "cross"]));
+        if !is_any(&tokens[at], &["asof", "global"])
+            || !kind.next().is_some_and(|it| is_word(it, "join"))
+            || tokens[at - 1].token == Token::Period
+            || is_any(&tokens[at - 1], &["as", "from", "join"])
+        {
+            continue;
+        }
+        if is_word(&tokens[at], "global") {
+            return Err(Error::unsupported("GLOBAL JOIN"));
+        }
+        tokens[at].token = Token::make_keyword("GLOBAL");
+    }
+    Ok(())
 }
 
 /// No table inherits from another, so `ONLY` before one means nothing.

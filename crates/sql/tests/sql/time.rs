@@ -97,6 +97,37 @@ fn views_follow_a_time_that_is_moved_by_months_through_the_ends_of_months() {
 }
 
 #[test]
+fn views_follow_a_rows_own_allowance_through_the_ends_of_months_and_changes_of_clocks() {
+    for zone in ["UTC", "Europe/Oslo"] {
+        let mut engine = Engine::new(&format!(
+            "SET TIME ZONE '{zone}'; CREATE TABLE e (sent TIMESTAMPTZ, allowed INTERVAL, due DATE);
+             INSERT INTO e SELECT sent, allowed, sent::date
+             FROM generate_series(TIMESTAMPTZ '2030-02-26', '2030-04-02', '11 hours') AS sent,
+                 unnest('{{0, 2 hours, 1 day, 1 mon, 1 mon 2 days -3 hours, -1 mon, NULL}}'::interval[]) AS allowed"
+        ));
+        let filters = [
+            "sent < now() - allowed",
+            "now() + allowed <= sent",
+            "sent::timestamp >= localtimestamp - allowed",
+            "current_date - due > 30",
+            "due - current_date <= 2",
+            "sent - now() < INTERVAL '5 hours'",
+            "sent - now() >= allowed",
+        ];
+        for (number, filter) in filters.iter().enumerate() {
+            engine.run(&format!("CREATE MATERIALIZED VIEW v{number} AS SELECT * FROM e WHERE {filter}")).unwrap();
+        }
+        for hours in (56 * 24..59 * 24).chain(86 * 24..92 * 24).step_by(5) {
+            engine.advance_to(Time(START.0 + hours * HOUR_MS));
+            for (number, filter) in filters.iter().enumerate() {
+                let expected = engine.rows(&format!("SELECT * FROM e WHERE {filter}"));
+                assert_eq!(engine.rows(&format!("SELECT * FROM v{number}")), expected, "{filter} at {hours} h, {zone}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_date_leaves_a_window_of_months_at_exactly_midnight() {
     let mut engine = Engine::new(
         "CREATE TABLE e (d DATE); INSERT INTO e VALUES ('2030-01-27'), ('2030-01-28'), ('2030-01-31'), ('2030-02-28'), (NULL);
