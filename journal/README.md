@@ -291,7 +291,27 @@ latter, so some that are named here are not in the history.
 **The beat, and what an update costs**
 
 - [940](940-when-does-a-tick-open.md) When does a tick open, and what may a late node do?
+- [950](950-how-are-changes-pushed-to-subscribers.md) How are changes pushed to subscribers?
+- [951](951-how-does-a-subscriber-catch-up.md) How does a subscriber catch up?
+- [955](955-how-do-a-nodes-workers-share-an-exchange.md) How do a node's workers share an exchange?
+- [956](956-how-does-an-owner-know-where-a-tail-ends.md) How does an owner know where a tail ends?
+- [957](957-which-bytes-go-to-peers.md) Which bytes go to peers?
+- [960](960-why-did-a-wave-of-restarts-pile-up.md) Why did a wave of restarts pile up?
+- [961](961-how-does-a-checkpoint-stop-showing.md) How does a checkpoint stop showing?
 - [990](990-where-does-the-time-go-at-full-size.md) Where does the time go at full size?
+
+**Many views, pages and cold rows**
+
+- [965](965-what-should-an-idle-view-cost.md) What should a view cost when its input has not changed?
+- [966](966-who-pays-for-a-view-that-cannot-keep-up.md) Who pays for a view that can't keep up?
+- [967](967-what-does-a-paused-view-keep.md) What does a paused view keep?
+- [970](970-why-did-on-conflict-cost-nine-inserts.md) Why did `ON CONFLICT` cost nine inserts?
+- [971](971-who-pays-for-the-order-of-keys.md) Who pays for the order of keys?
+- [972](972-what-must-a-probe-read-of-rows-on-disk.md) What must a probe read of rows on disk?
+
+**Recursion and joins over time**
+
+- [1000](1000-how-does-a-row-find-the-last-before-it.md) How does a row find the last one before it?
 
 ## Bugs
 
@@ -1105,3 +1125,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`width_bucket` refused arguments that were all quoted](bugs/bug-new-width-bucket-refused-all-quoted-arguments.md)
 - [`width_bucket` took bounds that make no buckets](bugs/bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
 - [With a thousand followed views, losing one node was an outage that did not end](bugs/bug-new-a-thousand-followed-views-stopped-the-ticks.md)
+- [Shards wait while every restart meets a repair](bugs/bug-new-shards-wait-while-every-restart-meets-a-repair.md)
