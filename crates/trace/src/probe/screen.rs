@@ -20,19 +20,19 @@ pub(super) struct Screen<'a> {
 /// How the bounds of a run's cold chunks lie to the keys that are wanted.
 #[derive(Clone, Copy)]
 enum Bounds<'a> {
-    AroundAll,
-    AroundSome(&'a KeyBounds, &'a Keys),
-    AroundNone,
+    HoldAll,
+    Overlap(&'a KeyBounds, &'a Keys),
+    Miss,
 }
 
 impl<'a> Screen<'a> {
     /// `keys` have all the key hashes that it will be asked about.
     pub fn new(run: &'a Run, keys: Option<&'a Keys>) -> Self {
-        let bounds = run.cold_bounds().zip(keys).map_or(Bounds::AroundAll, |(bounds, keys)| {
+        let bounds = run.cold_bounds().zip(keys).map_or(Bounds::HoldAll, |(bounds, keys)| {
             match keys.bounds(run.chunks()[0].schema()) {
-                wanted if bounds.covers(wanted) => Bounds::AroundAll,
-                wanted if bounds.overlaps(wanted) => Bounds::AroundSome(bounds, keys),
-                _ => Bounds::AroundNone,
+                wanted if bounds.covers(wanted) => Bounds::HoldAll,
+                wanted if bounds.overlaps(wanted) => Bounds::Overlap(bounds, keys),
+                _ => Bounds::Miss,
             }
         });
         Self { run, bounds }
@@ -41,8 +41,8 @@ impl<'a> Screen<'a> {
     pub fn may_have(self, chunk: &Chunk, key_hash: u64) -> bool {
         match self.bounds {
             _ if chunk.cold().is_none() => true,
-            Bounds::AroundNone => false,
-            Bounds::AroundSome(bounds, keys)
+            Bounds::Miss => false,
+            Bounds::Overlap(bounds, keys)
                 if !keys.at_key_hash(key_hash).any(|key| bounds.contains(&keys.row(key))) =>
             {
                 false
@@ -54,7 +54,7 @@ impl<'a> Screen<'a> {
     /// Those of [`chunks_asked`] that can't be ruled out.
     pub fn chunks_needed(self, read: &Read, key_hashes: &[u64], quota: Option<usize>) -> impl Iterator<Item = Asked> {
         let run = self.run;
-        let has_none = matches!(self.bounds, Bounds::AroundNone) && run.tally.cold_bytes == run.tally.bytes;
+        let has_none = matches!(self.bounds, Bounds::Miss) && run.tally.cold_bytes == run.tally.bytes;
         chunks_asked(run, read, if has_none { &[] } else { key_hashes }, quota).filter(move |(index, asked)| {
             let chunk = &run.chunks()[*index];
             read.overlaps(chunk.min_time(), chunk.max_time())
