@@ -291,6 +291,8 @@ latter, so some that are named here are not in the history.
 **The beat, and what an update costs**
 
 - [940](940-when-does-a-tick-open.md) When does a tick open, and what may a late node do?
+- [941](941-what-does-a-late-node-do.md) What should a late node do?
+- [942](942-how-is-a-stream-read-once-a-beat.md) How is a stream read once a beat?
 - [950](950-how-are-changes-pushed-to-subscribers.md) How are changes pushed to subscribers?
 - [951](951-how-does-a-subscriber-catch-up.md) How does a subscriber catch up?
 - [955](955-how-do-a-nodes-workers-share-an-exchange.md) How do a node's workers share an exchange?
@@ -311,7 +313,13 @@ latter, so some that are named here are not in the history.
 
 **Recursion and joins over time**
 
+- [975](975-how-is-a-recursion-kept-up-to-date.md) How is a recursion kept up to date?
 - [1000](1000-how-does-a-row-find-the-last-before-it.md) How does a row find the last one before it?
+
+**Upstreams that change**
+
+- [980](980-how-is-one-table-copied-while-the-others-go-on.md) How is one table copied while the others go on?
+- [981](981-what-becomes-of-views-when-the-upstream-migrates.md) What becomes of views when the upstream migrates?
 
 ## Bugs
 
