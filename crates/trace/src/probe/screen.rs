@@ -42,9 +42,7 @@ impl<'a> Screen<'a> {
         match self.bounds {
             _ if chunk.cold().is_none() => true,
             Bounds::Miss => false,
-            Bounds::Overlap(bounds, keys)
-                if !keys.at_key_hash(key_hash).any(|key| bounds.contains(&keys.row(key))) =>
-            {
+            Bounds::Overlap(bounds, keys) if !keys.at_key_hash(key_hash).any(|key| bounds.contains(&keys.row(key))) => {
                 false
             }
             _ => chunk.may_have(key_hash),
