@@ -129,3 +129,10 @@ def test_a_large_table_is_ordered_when_it_is_paged_again_and_not_for_a_wide_rang
         assert node.sql(f"{page} AS OF {time}") == [(after + 1,), (after + 2,), (after + 3,)]
     assert ranges_read(cluster) > 0
     assert node.sql("SELECT id FROM t WHERE n % 299000 = 0 ORDER BY id LIMIT 2") == [(299_000,)]
+
+
+def test_an_index_that_stores_nothing_is_passed_over(db):
+    db.execute("CREATE TABLE notes (id INT, body TEXT); CREATE INDEX ON notes (lower(body))")
+    db.execute("INSERT INTO notes VALUES (2, 'b'), (1, 'a')")
+    assert db.execute("SELECT * FROM notes WHERE id > 0 ORDER BY id LIMIT 1").fetchall() == [(1, "a")]
+    assert len(db.execute("SELECT * FROM notes").fetchall()) == 2

@@ -123,7 +123,8 @@ fn starting_with(values: &[ArrayRef]) -> Result<KeyRange> {
 impl Request {
     /// `None` if it needs all the keys of `way`, for all that their order tells.
     fn keys_needed(&self, way: &Relation) -> Result<Option<KeysNeeded>> {
-        let layout = way.stored()?;
+        // An index on an expression stores nothing.
+        let Some(layout) = &way.layout else { return Ok(None) };
         // A relation that has no key of its own is arranged by whole rows. To list those would double it.
         let has_key = matches!(way.kind, Kind::UpsertTable | Kind::Index { .. }) || layout.key.len() < layout.width;
         if !has_key || layout.key.is_empty() || !key_positions(layout).eq(0..layout.key.len()) {
