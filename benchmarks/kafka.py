@@ -196,7 +196,7 @@ def main() -> None:
     flags = arguments.parse_args()
     with (
         tempfile.TemporaryDirectory() as dir,
-        contextlib.closing(Broker(Path(dir), GIVEN)) as broker,
+        contextlib.closing(Broker(Path(dir) / "broker", GIVEN)) as broker,
         started(flags) as rig,
     ):
         print_heading("What", "Messages or rows", "A second", "A second of the nodes' CPU")

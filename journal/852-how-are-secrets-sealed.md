@@ -44,4 +44,4 @@ A secret that was dropped before the upgrade leaves with the ordinary trimming.
 - **Backups.** Users' passwords and secrets came back under the same credentials, and under others with `former.scram`. Without it the restore named each one that it lacked. The manual told users to remove that file,
   and not that earlier backups need it, which we added.
 - **Still open: the log of a node that has lost its seat.** To delete it would let old disks outvote it. To seal it in place would give one position two different commands, which the node replays if it is seated again.
-  The sound way is for it to fetch and install the leader's confirmed snapshot, as a learner does. That is a new message in the protocol that acknowledged updates rest on, and needs the model's tests first, so it is not built.
+  The sound way is for it to fetch and install the leader's confirmed snapshot, as a learner does. That is a new message in the protocol that acknowledged updates rest on, and needs the model's tests first, so it was not built then. [986](986-how-is-a-former-voters-log-erased.md) builds it.

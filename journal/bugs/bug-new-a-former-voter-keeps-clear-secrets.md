@@ -4,8 +4,8 @@
 
 **Cause:** Only voters write their logs again. A node that has lost its seat must keep its log as it is.
 
-**Fix:** None yet. It would have to install the leader's snapshot. See [852](../852-how-are-secrets-sealed.md).
+**Fix:** It asks the leader for a snapshot from after the erasure, and installs that. See [986](../986-how-is-a-former-voters-log-erased.md).
 
-**Test:** `tests/known_bugs/test_secrets_of_former_voters.py`, which is expected to fail.
+**Test:** `tests/security/test_secrets_of_former_voters.py`, and `crates/consensus/tests/cluster/erasure.rs`.
 
-**Cost:** Change the passwords that were ever kept in the clear.
+**Cost:** One small request every 5 s from each node that has lost its seat.

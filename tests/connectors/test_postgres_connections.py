@@ -1,13 +1,14 @@
 """The connections of sources and sinks to PostgreSQL: TLS, signing in, and time limits."""
 
 import contextlib
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from harness import eventually
 from harness.following import Following
-from harness.network import CLIENTS_HOST, in_namespace, shell
+from harness.network import CLIENTS_HOST, in_namespace, shell, use_hosts_file
 from harness.upstream import PASSWORD, Upstream
 
 ALONE = {"nodes": 1, "flags": ["--copies", 1]}
@@ -90,3 +91,17 @@ def test_a_snapshot_gives_up_a_connection_that_has_gone_silent(request, tmp_path
         upstream.start()
         source.check_equal()
         reloading.result()
+
+
+@in_namespace
+def test_the_next_address_of_a_name_is_tried_if_the_first_is_silent(request, tmp_path, start_cluster):
+    shell("ip", "link", "set", "lo", "up")
+    use_hosts_file(tmp_path, "127.0.0.2 db.test\n127.0.0.3 db.test\n")
+    silent, good = [address[0] for *_, address in socket.getaddrinfo("db.test", 0, type=socket.SOCK_STREAM)]
+    node = start_cluster(**ALONE)[0]
+    with Upstream(host=good) as upstream, socket.create_server((silent, upstream.ports.first)):
+        source = Following(node, upstream)
+        source.publish(TABLE + "; INSERT INTO t VALUES (1)")
+        create(node, upstream.url.replace(good, "db.test") + "&connect_timeout=4")
+        upstream.sql("INSERT INTO t VALUES (2)")
+        source.check_equal()

@@ -167,3 +167,9 @@ class Network:
     def heal(self, nodes):
         for node in nodes:
             shell(*node.prefix, "nft", "flush chain ip cuts in")
+
+
+def use_hosts_file(tmp_path, text):
+    """Only for a test that is `in_namespace`."""
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n" + text)
+    shell("mount", "--bind", tmp_path / "hosts", "/etc/hosts")

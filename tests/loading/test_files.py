@@ -373,3 +373,23 @@ def test_copy_names_the_row_of_a_bad_value_as_a_load_does(db, row):
     db.execute("CREATE TABLE t (n INT)")
     with pytest.raises(psycopg.DataError, match=f"row {row} holds oops"), db.cursor().copy("COPY t FROM STDIN") as copy:
         copy.write("1\n" * (row - 1) + "oops\n")
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "options", "cause"),
+    [
+        ("t.csv", "x,day\n1,3/9/2031\n", [], "give --date-order"),
+        ("t.csv", "x,day\n1,3/9/31\n", ["--date-order", "mdy"], "a year of four"),
+        ("t.csv", "x,day\n1,09-Mar-2031\n", [], "a month in digits"),
+        ("t.csv", "x;day\n1;\n12,5;\n", [], "row 2 holds 12,5; if its comma is decimal, give --decimal-mark comma"),
+        ("t.csv", "x;day\n1.234,5;\n", ["--decimal-mark", "comma"], "holds 1.234,5; --decimal-mark says comma"),
+        ("t.jsonl", '{"x": "12,5"}', [], "--decimal-mark comma"),
+        ("t.jsonl", '{"x": 1}\n{"x": NaN}\n', [], 'row 2 is not valid JSON: NaN and Infinity need quotes, near {"x": NaN}'),
+        ("t.jsonl", '{"x": -Infinity}\n', [], "need quotes"),
+        ("t.jsonl", '{"x": 1,}\n', [], "trailing comma"),
+        ("t.jsonl", b'{"x": "\xe9"}\n', [], "not in UTF-8"),
+    ],
+)
+def test_a_refusal_names_the_cause_and_only_an_option_that_would_help(t, name, content, options, cause):
+    t.create("x DECIMAL(8, 3), day DATE")
+    assert cause in t.refusal(t.file(name, content), *options)

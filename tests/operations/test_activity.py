@@ -1,6 +1,8 @@
 """What a query costs, who is running what on any node, and how to stop it."""
 
 import re
+import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -85,3 +87,31 @@ def test_explain_analyze_says_what_each_scan_gave_and_how_long_it_took(db):
         db.execute("EXPLAIN ANALYZE DELETE FROM t")
     with pytest.raises(errors.DivisionByZero):
         db.execute("EXPLAIN ANALYZE SELECT 1 / g FROM t")
+
+
+def test_a_request_to_cancel_works_through_any_node_and_only_with_its_secret(cluster, db):
+    def cancel_through(node, key):
+        with socket.create_connection((node.host, node.port)) as connection:
+            connection.sendall(struct.pack("!ii", 16, 80877102) + key)
+            assert connection.recv(1) == b""
+
+    def until(wanted):
+        while True:
+            tag, length = struct.unpack("!ci", answers.read(5))
+            body = answers.read(length - 4)
+            if tag == wanted:
+                return body
+
+    with socket.create_connection((cluster[0].host, cluster[0].port), 60) as client, client.makefile("rb") as answers:
+        startup = struct.pack("!i", 3 << 16) + b"user\0deltrie\0\0"
+        client.sendall(struct.pack("!i", 4 + len(startup)) + startup)
+        key = until(b"K")
+        pid, secret = struct.unpack("!ii", key)
+        for node in cluster.nodes:
+            client.sendall(b"Q" + struct.pack("!i", 5 + len(ENDLESS)) + ENDLESS.encode() + b"\0")
+            eventually(lambda: row_of(db, pid) == ("active", ENDLESS))
+            cancel_through(node, struct.pack("!ii", pid, secret ^ 1))
+            assert row_of(db, pid) == ("active", ENDLESS)
+            cancel_through(node, key)
+            assert b"C57014" in until(b"E")
+            until(b"Z")

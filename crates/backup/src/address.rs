@@ -8,14 +8,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, RetryConfig, path::Path};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+/// These are over in a second or two, so that a wrong address is soon reported.
 pub(crate) const MAX_RETRIES: usize = 6;
-const MAX_RETRY_TIME: Duration = Duration::from_secs(90);
+pub(crate) const MAX_RETRY_TIME: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Address {
@@ -74,6 +75,8 @@ impl Bucket {
             .with_endpoint(endpoint.as_str().trim_end_matches('/'))
             .with_access_key_id(&self.key_id)
             .with_secret_access_key(&self.secret_key)
+            // A bucket with Object Lock takes no upload without one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_retry(RetryConfig { max_retries: MAX_RETRIES, retry_timeout: MAX_RETRY_TIME, ..Default::default() });
         if let Some(token) = &self.session_token {
             builder = builder.with_token(token);

@@ -15,7 +15,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Address;
-use crate::address::MAX_RETRIES;
+use crate::address::{MAX_RETRIES, MAX_RETRY_TIME};
 
 const MARK: &str = "DELTRIE-BACKUP";
 const MARK_TEXT: &str = "The backups here share their files. Keep or delete them all together.\n";
@@ -102,15 +102,8 @@ impl Location {
                 tokio::task::spawn_blocking(move || write_file(&path, &bytes)).await?.with_context(failed)
             }
             Address::S3(_) => {
-                let put = async || self.transfers.put(&Path::from(&*name), bytes.clone().into()).await.map(drop);
-                for _ in 0..MAX_RETRIES {
-                    match put().await {
-                        // S3 ends an upload that has stalled with the status 400, which the library takes for final.
-                        Err(error) if error.to_string().contains("<Code>RequestTimeout</Code>") => {}
-                        outcome => return outcome.with_context(failed),
-                    }
-                }
-                put().await.with_context(failed)
+                let path = Path::from(&*name);
+                patiently(|| self.transfers.put(&path, bytes.clone().into())).await.map(drop).with_context(failed)
             }
         }
     }
@@ -124,17 +117,18 @@ impl Location {
     }
 
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>> {
-        let objects = self.store.list(Some(&Path::from(folder))).try_collect().await;
+        let objects = patiently(|| self.store.list(Some(&Path::from(folder))).try_collect()).await;
         objects.map_err(|error| self.unreadable(folder, error))
     }
 
     async fn get_unverified(&self, name: &str) -> Result<Bytes> {
-        let bytes = async { self.transfers.get(&Path::from(name)).await?.bytes().await };
+        let bytes = patiently(|| async { self.transfers.get(&Path::from(name)).await?.bytes().await });
         bytes.await.map_err(|error| self.unreadable(name, error))
     }
 
     async fn size_bytes(&self, name: &str) -> Result<Option<u64>> {
-        match self.store.head(&Path::from(name)).await {
+        let path = Path::from(name);
+        match patiently(|| self.store.head(&path)).await {
             Ok(found) => Ok(Some(found.size)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(self.unreadable(name, error)),
@@ -145,6 +139,30 @@ impl Location {
         match error {
             object_store::Error::NotFound { .. } => anyhow::anyhow!("{name} is missing from {}", self.address),
             _ => anyhow::anyhow!("cannot read {name} in {}: {error}", self.address),
+        }
+    }
+}
+
+/// Asks again when the server says to. The library gives a busy one only a second, and shows its answer only as text.
+async fn patiently<T, F>(request: impl Fn() -> F) -> object_store::Result<T>
+where
+    F: Future<Output = object_store::Result<T>>,
+{
+    const MAX_PAUSE: Duration = Duration::from_secs(8);
+    let (mut stalls, mut pause, mut paused) = (0, Duration::from_millis(500), Duration::ZERO);
+    loop {
+        let outcome = request().await;
+        let answer = outcome.as_ref().err().map(ToString::to_string).unwrap_or_default();
+        // S3 says `SlowDown` while it makes room for a new prefix. Other stores use the status 429.
+        let is_busy = ["status code: 503", "status code: 429"].iter().any(|status| answer.contains(status));
+        if is_busy && paused < MAX_RETRY_TIME {
+            tokio::time::sleep(pause).await;
+            (paused, pause) = (paused + pause, MAX_PAUSE.min(2 * pause));
+        } else if answer.contains("<Code>RequestTimeout</Code>") && stalls < MAX_RETRIES {
+            // It ends an upload that has stalled with the status 400, which the library takes for final.
+            stalls += 1;
+        } else {
+            return outcome;
         }
     }
 }

@@ -74,11 +74,37 @@ impl Options {
 
     /// `error` without anything secret. Other systems and libraries may quote what they were given.
     pub fn scrub(&self, error: Error) -> Error {
-        let scrub = |text: String| self.hidden.iter().fold(text, |text, hidden| text.replace(hidden, HIDDEN));
+        let scrub = |text: String| self.hidden.iter().fold(text, |text, hidden| hide(&text, hidden));
         Error { message: scrub(error.message), detail: error.detail.map(scrub), hint: error.hint.map(scrub), ..error }
     }
 }
 
+/// A very short secret is in many words by chance. To hide it there would garble them, and show what it is.
+fn hide(text: &str, secret: &str) -> String {
+    const MAX_BYTES_BY_CHANCE: usize = 4;
+    let (mut shown, mut done) = (String::new(), 0);
+    for (start, _) in text.match_indices(secret) {
+        let end = start + secret.len();
+        let is_in_word = text[..start].ends_with(char::is_alphabetic) || text[end..].starts_with(char::is_alphabetic);
+        if secret.len() > MAX_BYTES_BY_CHANCE || !is_in_word {
+            shown.extend([&text[done..start], HIDDEN]);
+            done = end;
+        }
+    }
+    shown + &text[done..]
+}
+
 pub fn invalid(message: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_secret_is_hidden_only_where_it_stands_alone_and_a_longer_one_everywhere() {
+        assert_eq!(hide("it must be b, as in u:b@db", "b"), "it must be ***, as in u:***@db");
+        assert_eq!(hide("opensesame sesames", "sesame"), "open*** ***s");
+    }
 }

@@ -28,6 +28,7 @@ pub mod seats;
 mod succession;
 mod testimony;
 mod trim;
+mod unseated;
 mod voter;
 mod waiting;
 mod wire;
@@ -51,7 +52,7 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     /// Must depend on nothing but the state and the command, and must not panic.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
 
-    /// When a command changes this, each voter soon erases from its file all commands and states before that one.
+    /// When a command changes this, each node that has a log soon erases from its file all commands and states before that one.
     fn erasure(&self) -> Option<u64> {
         None
     }

@@ -26,6 +26,7 @@ use crate::{
     raft::{self, Command, Position, Vote},
     replica::{self, State},
     succession::LeaderWatch,
+    unseated::ERASED,
     voter::{self, Voter},
     wire::RAFT,
 };
@@ -376,6 +377,10 @@ fn serve(shared: &Arc<Shared>) {
     });
     let asked = shared.clone();
     shared.network.serve(INIT, move |_, (request, hops)| asked.clone().init(request, hops));
+    let asked = shared.clone();
+    shared.network.serve(ERASED, move |_, (cluster, trimmed)| {
+        std::future::ready(asked.snapshot_past_erasure(cluster, trimmed.as_ref()))
+    });
     let asked = shared.clone();
     shared.network.serve(RAFT, move |_, (cluster, request)| {
         let voter = asked.voter.lock().clone().filter(|voter| voter.cluster == cluster);

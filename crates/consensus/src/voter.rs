@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
     raft::{self, Raft, Vote},
     replica::{Applied, Confirmed, Replica},
     seats::VoterSet,
-    succession, trim,
+    succession, trim, unseated,
     wire::Peers,
 };
 
@@ -42,9 +42,15 @@ pub(crate) struct Voter {
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
+    let mut asked = Instant::now();
     while !shared.is_stopping() {
         let outcome = match shared.seat() {
             Some(cluster) => sit(&shared, cluster).await,
+            None if asked.elapsed() >= unseated::ASKING_PERIOD => {
+                erase(&shared).await;
+                asked = Instant::now();
+                Ok(())
+            }
             None => {
                 stand_by(&shared).await;
                 Ok(())
@@ -85,6 +91,23 @@ impl Shared {
         while self.seat() == Some(cluster) && !self.is_stopping() {
             host::next_beat(raft::HEARTBEAT).await;
         }
+    }
+}
+
+/// A leader that does not answer must not keep this node from taking a seat.
+async fn erase(shared: &Shared) {
+    let is_wanted = async {
+        while shared.seat().is_none() && !shared.is_stopping() {
+            sleep(POLL).await;
+        }
+    };
+    let next = tokio::select! {
+        biased;
+        next = unseated::ask(shared) => next,
+        () = is_wanted => None,
+    };
+    if let Some(next) = next {
+        unseated::save(shared, next).await;
     }
 }
 

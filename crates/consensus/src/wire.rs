@@ -46,7 +46,7 @@ use crate::{
 pub(crate) const RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> = Call::new("consensus.raft");
 /// The same by the link for data, for an entry so large that it would hold up heartbeats and probes.
 const BULK_RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> = Call::bulk("consensus.raft");
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {

@@ -92,6 +92,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let credentials = credentials(&arguments).await?;
     let config = node_config(&arguments, credentials.as_ref());
     let (address, build) = (config.address.clone(), config.build);
+    if !arguments.listen_everywhere {
+        check_is_reached(&address, &config.seeds).await?;
+    }
     if let Some(upgrade) = config.upgrade.filter(|upgrade| upgrade.partner_of(build).is_none()) {
         tracing::warn!(%upgrade, %build, "--upgrade does not name this build, and has no effect");
     }
@@ -100,7 +103,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         query_time: Duration::from_secs(arguments.max_query_seconds.into()),
     };
     let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime(arguments.cores())?);
-    let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };
+    let interface = if arguments.listen_everywhere { node::sockets::EVERYWHERE } else { address.host() };
     let mut ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
     let node = ports.answer_checks_during(Node::start(config)).await.map_err(in_full)?;
     tracing::info!(%address, secure, version = env!("CARGO_PKG_VERSION"), %build, "listening");
@@ -129,11 +132,35 @@ async fn credentials(arguments: &Arguments) -> anyhow::Result<Option<Credentials
     Ok(None)
 }
 
+/// Installers put a machine's own name at a loopback address in /etc/hosts. A node that listened only there would wait
+/// for its peers for good.
+async fn check_is_reached(own: &Address, seeds: &[Address]) -> anyhow::Result<()> {
+    /// A node must start while names can't be looked up.
+    const LOOKUP_TIME: Duration = Duration::from_secs(2);
+    let is_loopback = async |node: &Address| {
+        let found = tokio::time::timeout(LOOKUP_TIME, tokio::net::lookup_host((node.host(), node.port()))).await;
+        Some(found.ok()?.ok()?.all(|address| address.ip().is_loopback()))
+    };
+    if is_loopback(own).await != Some(true) {
+        return Ok(());
+    }
+    let host = own.host();
+    let problem = format!("--host {host} is a loopback address here, so no other machine can reach this node");
+    let advice = "Give its real address in --host or in /etc/hosts, or add --listen-everywhere";
+    let others = futures::future::join_all(seeds.iter().filter(|seed| *seed != own).map(&is_loopback)).await;
+    let are_elsewhere = others.contains(&Some(false)) && !others.contains(&Some(true));
+    ensure!(!are_elsewhere, "{problem}, and its seeds are on others. {advice}");
+    if host != "localhost" && host.parse::<std::net::IpAddr>().is_err() {
+        tracing::warn!("{problem}. {advice}");
+    }
+    Ok(())
+}
+
 fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node::Config {
     let host_name = || whoami::hostname().unwrap_or_else(|_| arguments.host.clone());
     node::Config {
         dir: arguments.dir.clone(),
-        address: Address::new(&arguments.host, arguments.port),
+        address: Address::new(arguments.host.trim_matches(['[', ']']), arguments.port),
         seeds: arguments.seeds.clone(),
         disk_never_goes_back: arguments.disk_never_goes_back,
         machine: arguments.machine.clone().or_else(host_of_container).unwrap_or_else(host_name),

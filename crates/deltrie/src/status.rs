@@ -53,7 +53,8 @@ impl Display for Status {
             writeln!(f, "Upgrading: build {build} runs on {}", nodes.join(", "))?;
         }
         let upgraded = self.nodes.iter().filter(|node| node.version > self.version).count();
-        if self.ready && upgraded > 0 {
+        // A cluster is founded at the oldest version, and raises it by itself. An upgrade takes a new generation.
+        if self.ready && upgraded > 0 && *generation > 1 {
             let nodes = self.nodes.len();
             writeln!(
                 f,

@@ -16,18 +16,18 @@ use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::address::PEER_PORT_OFFSET;
 use crate::names::Names;
 use crate::outbox::Writer;
+use crate::sockets::{self, EVERYWHERE, resolve};
 use crate::wire::{Message, Reader};
 use crate::{Address, Build, Error, Upgrade};
 
 const MAX_HELLO_BYTES: usize = 4 << 10;
-const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -165,31 +165,17 @@ pub(crate) async fn listen(address: &Address, on_every_interface: bool) -> Resul
     if let Some(simulator) = host::simulator() {
         return Ok((Listener::Simulated(simulator.listen()), address.clone()));
     }
-    let host = match (on_every_interface, address.host().contains(':')) {
-        (false, _) => address.host(),
-        (true, false) => "0.0.0.0",
-        (true, true) => "::",
-    };
+    let host = if on_every_interface { EVERYWHERE } else { address.host() };
     let port = if address.port() == 0 { 0 } else { address.peer_port() };
     let bound = async {
-        let local = resolve(host, port).await?[0];
-        let socket = if local.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(local)?;
-        let port = socket.local_addr()?.port();
-        Ok((Listener::Tcp(socket.listen(LISTEN_BACKLOG)?), Address::new(address.host(), port - PEER_PORT_OFFSET)))
+        let listener = sockets::listen(host, port).await?;
+        let port = listener.local_addr()?.port();
+        Ok((Listener::Tcp(listener), Address::new(address.host(), port - PEER_PORT_OFFSET)))
     };
     bound.await.map_err(|error: io::Error| match error.kind() {
         io::ErrorKind::AddrInUse => Error::PortInUse { host: host.to_owned(), port },
         _ => Error::Listen { host: host.to_owned(), port, reason: error.to_string() },
     })
-}
-
-/// At least one socket address, IPv4 first.
-async fn resolve(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-    let mut found: Vec<_> = lookup_host((host, port)).await?.collect();
-    found.sort_by_key(SocketAddr::is_ipv6);
-    if found.is_empty() { Err(io::Error::other("the host's name has no address")) } else { Ok(found) }
 }
 
 pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>, names: &Names) -> Result<Connection, Error> {
@@ -205,7 +191,7 @@ pub(crate) async fn dial(peer: &Address, hello: &Hello, tls: Option<&Tls>, names
         if let Some(simulator) = host::simulator() {
             return greet(split(timeout(CONNECT_TIMEOUT, simulator.connect(peer.host())).await??), hello).await;
         }
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&found[..])).await??;
+        let stream = sockets::connect(&found, CONNECT_TIMEOUT).await?;
         tune(&stream)?;
         let halves = match tls {
             None => split_tcp(stream),

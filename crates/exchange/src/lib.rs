@@ -31,6 +31,7 @@ mod outbox;
 mod pending_connections;
 mod request;
 mod shape;
+pub mod sockets;
 mod survey;
 mod wire;
 

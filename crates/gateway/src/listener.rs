@@ -25,15 +25,13 @@ use node::Node;
 use session::access::Client;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 /// How long a client has to start TLS and, on the Postgres port, to prove who it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(20);
-/// Enough for every subscriber of a lost node to reconnect at once.
-const BACKLOG: u32 = 4096;
 /// So many of a port's sockets may have lost their places and not yet be closed.
 pub const CLOSING_SOCKETS: usize = 32;
 /// A port takes one stranger for this much of the node's memory. One may hold a sixteenth of it, in buffers.
@@ -88,12 +86,13 @@ impl Listener {
         connections: usize,
         spare: usize,
     ) -> io::Result<Self> {
-        let listener = listen(host, port).await.map_err(|error| {
+        let listener = node::sockets::listen(host, port).await.map_err(|error| {
             let advice = match error.kind() {
                 io::ErrorKind::AddrInUse => "Stop what uses it, or choose another --port",
                 _ => "Check --host and --port",
             };
-            io::Error::new(error.kind(), format!("cannot listen for {protocol} on {host}:{port}: {error}. {advice}"))
+            let at = node::Address::new(host, port);
+            io::Error::new(error.kind(), format!("cannot listen for {protocol} on {at}: {error}. {advice}"))
         })?;
         Ok(Self {
             protocol,
@@ -137,6 +136,8 @@ impl Listener {
                 Ok((stream, client)) => match self.place() {
                     Some(place) => {
                         let among_strangers = self.place_among_strangers().await;
+                        // A socket for both families gives IPv4 addresses in the form of IPv6.
+                        let client = (client.ip().to_canonical(), client.port()).into();
                         let guest = Guest::new(self.protocol, client, stream.as_raw_fd(), place, among_strangers);
                         self.guests.push(Arc::downgrade(&guest));
                         self.strangers.push_back(Arc::downgrade(&guest));
@@ -201,15 +202,6 @@ impl Listener {
         let handshakes = accepted.map(move |socket| socket.shake_hands(tls.clone()));
         handshakes.buffer_unordered(usize::MAX).filter_map(std::future::ready).boxed()
     }
-}
-
-async fn listen(host: &str, port: u16) -> io::Result<TcpListener> {
-    let mut addresses = tokio::net::lookup_host((host.trim_matches(['[', ']']), port)).await?;
-    let address = addresses.next().ok_or_else(|| io::Error::other("the host has no address"))?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
 }
 
 /// Answers go out at once, and a client whose machine has vanished gives its place back.

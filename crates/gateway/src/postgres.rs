@@ -51,7 +51,6 @@ struct Port {
     places: Semaphore,
     /// For all long messages that are arriving, and not yet charged for.
     lanes: Lanes,
-    cancellers: interrupt::Cancellers,
 }
 
 pub async fn serve(
@@ -62,8 +61,7 @@ pub async fn serve(
 ) -> Infallible {
     let places = Semaphore::new(max_connections);
     let lanes = Lanes::new(frontend.node.memory().limit_bytes() as usize / 8);
-    let port =
-        Arc::new(Port { frontend, tls, max_connections, places, lanes, cancellers: interrupt::Cancellers::default() });
+    let port = Arc::new(Port { frontend, tls, max_connections, places, lanes });
     loop {
         // A socket is polled by the runtime that it was accepted in. With any other, each request would wake two threads.
         let mut accepted = pin!(listener.accept());

@@ -45,7 +45,7 @@ pub use deadline::{
     delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
 };
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
-pub use exchange::{Address, Build, Tls, Upgrade};
+pub use exchange::{Address, Build, Tls, Upgrade, sockets};
 pub use history::waits::{Awaited, Wait};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};

@@ -159,19 +159,41 @@ pub fn page_bytes() -> u64 {
 /// The memory that this process may use: its machine's, or the least limit of the control groups that it is in.
 pub fn available_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let physical = configured(libc::_SC_PHYS_PAGES).saturating_mul(configured(libc::_SC_PAGESIZE));
+    physical.min(least_limit(&groups, Path::new("/sys/fs/cgroup")))
+}
+
+fn least_limit(groups: &str, mount: &Path) -> u64 {
     let limits = groups.lines().flat_map(|line| {
-        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        // Above `memory.high` a process is not killed, but slowed until it is as good as dead.
+        let (root, files, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => (mount.to_owned(), &["memory.max", "memory.high"][..], group),
+            [_, "memory", group] => (mount.join("memory"), &["memory.limit_in_bytes"][..], group),
             _ => return Vec::new(),
         };
-        let limit = |group: &Path| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
-        Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit).collect()
+        let folders = Path::new(group.trim_start_matches('/')).ancestors().map(|group| root.join(group));
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).collect()
     });
-    limits.fold(configured(libc::_SC_PHYS_PAGES).saturating_mul(configured(libc::_SC_PAGESIZE)), u64::min)
+    limits.fold(u64::MAX, u64::min)
 }
 
 fn configured(name: libc::c_int) -> u64 {
     // SAFETY: `sysconf` takes and gives only integers.
     unsafe { libc::sysconf(name) as u64 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_limit_of_any_enclosing_group_holds_even_if_it_only_slows_the_process() {
+        let mount = tempfile::tempdir().unwrap();
+        fs::create_dir_all(mount.path().join("a/b")).unwrap();
+        for (file, limit) in [("a/b/memory.max", "900"), ("a/b/memory.high", "max"), ("a/memory.high", "700")] {
+            fs::write(mount.path().join(file), format!("{limit}\n")).unwrap();
+        }
+        assert_eq!(least_limit("0::/a/b\n", mount.path()), 700);
+    }
 }

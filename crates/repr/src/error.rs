@@ -153,9 +153,9 @@ impl Error {
         if text == PAUSED_MARK {
             return Self::paused(view).with_hint("ALTER MATERIALIZED VIEW ... RESUME computes it again.");
         }
-        Self::from_text(text)
-            .with_detail(FAILED_VIEW.join(view))
-            .with_hint("Retract or correct that row, and the view can be read again.")
+        Self::from_text(text).with_detail(FAILED_VIEW.join(view)).with_hint(
+            "Correct or delete that row where it comes from, or replace the view with one that allows for it.",
+        )
     }
 
     pub fn paused(view: &str) -> Self {

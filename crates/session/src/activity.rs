@@ -1,6 +1,9 @@
 //! What each connection to the Postgres port is doing, on every node, and how one is stopped from another.
 //!
 //! Users see their own statements, and may stop their own connections. An administrator sees and may stop all.
+//!
+//! A client's request to cancel comes on a new connection, which a load balancer gives to any node. So a pid tells which
+//! few nodes may have drawn it, and the request goes on to those alone.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,6 +14,7 @@ use exchange::{Address, Call, Notice, Survey};
 use node::Node;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 static LIST: Survey<Vec<Backend>> = Survey {
     direct: Call::bulk("session.activity"),
@@ -18,6 +22,10 @@ static LIST: Survey<Vec<Backend>> = Survey {
     timeout: Duration::from_secs(2),
 };
 const SIGNAL: Notice<(i32, Signal)> = Notice::new("session.signal");
+/// A pid and its secret.
+const CANCEL: Call<(i32, i32), ()> = Call::new("session.cancel");
+/// A node may draw one pid in so many. At 128 nodes, a request to cancel then troubles half a node in vain.
+const PID_SHARE: u64 = 256;
 
 /// As in PostgreSQL, only so much of a statement is kept.
 const MAX_QUERY_BYTES: usize = 1 << 10;
@@ -61,6 +69,7 @@ pub struct Backend {
 
 struct Listed {
     backend: Mutex<Backend>,
+    secret: i32,
     signal: Box<dyn Fn(Signal) + Send + Sync>,
 }
 
@@ -75,7 +84,9 @@ pub struct Activity {
 
 /// A connection's entry, for as long as this lives.
 pub struct Entry {
-    pid: i32,
+    pub pid: i32,
+    /// Whoever knows it may cancel the connection's statements.
+    pub secret: i32,
     listed: Arc<Listed>,
     local: Local,
 }
@@ -93,19 +104,26 @@ impl Activity {
         network.relay(&LIST);
         let local = activity.local.clone();
         network.serve_notice(SIGNAL, move |_, (pid, signal)| deliver(&local, pid, signal));
+        let local = activity.local.clone();
+        network.serve(CANCEL, move |_, (pid, secret)| {
+            cancel_here(&local, pid, secret);
+            std::future::ready(())
+        });
         activity
     }
 
-    pub fn register(
-        &self,
-        pid: i32,
-        user: &str,
-        client: SocketAddr,
-        signal: impl Fn(Signal) + Send + Sync + 'static,
-    ) -> Entry {
+    pub fn register(&self, user: &str, client: SocketAddr, signal: impl Fn(Signal) + Send + Sync + 'static) -> Entry {
+        let (node, secret) = (self.node.network().address().clone(), rand::random());
+        let mut local = self.local.lock();
+        let pid = loop {
+            let pid = rand::random_range(1..i32::MAX);
+            if may_have_drawn(&node, pid) && !local.contains_key(&pid) {
+                break pid;
+            }
+        };
         let backend = Backend {
             pid,
-            node: self.node.network().address().clone(),
+            node,
             user: user.to_owned(),
             client: client.ip().to_string(),
             client_port: client.port(),
@@ -117,9 +135,19 @@ impl Activity {
             query_began_at: None,
             state_changed_at: now_micros(),
         };
-        let listed = Arc::new(Listed { backend: Mutex::new(backend), signal: Box::new(signal) });
-        self.local.lock().insert(pid, listed.clone());
-        Entry { pid, listed, local: self.local.clone() }
+        let listed = Arc::new(Listed { backend: Mutex::new(backend), secret, signal: Box::new(signal) });
+        local.insert(pid, listed.clone());
+        Entry { pid, secret, listed, local: self.local.clone() }
+    }
+
+    /// A client's request to cancel. It waits for the connection's node, or the request could hit a later statement.
+    pub async fn cancel(&self, pid: i32, secret: i32) {
+        if !cancel_here(&self.local, pid, secret) {
+            let (peers, key) = (self.node.peers(), (pid, secret));
+            let owners = peers.iter().filter(|peer| may_have_drawn(peer, pid));
+            let calls = Vec::from_iter(owners.map(|peer| self.node.network().call(peer, CANCEL, &key, LIST.timeout)));
+            futures::future::join_all(calls).await;
+        }
     }
 
     /// The connections of each node that answers in time.
@@ -134,6 +162,18 @@ impl Activity {
             network => network.notify(&backend.node, SIGNAL, &(backend.pid, signal)),
         }
     }
+}
+
+/// Each node's pids are spread over all numbers, so two nodes draw the same one no more often than if they drew any.
+fn may_have_drawn(node: &Address, pid: i32) -> bool {
+    let seed = u64::from(node.port()) << 32 | u64::from(pid.cast_unsigned());
+    xxh3_64_with_seed(node.host().as_bytes(), seed).is_multiple_of(PID_SHARE)
+}
+
+/// Says whether this node has the connection.
+fn cancel_here(local: &Local, pid: i32, secret: i32) -> bool {
+    let listed = local.lock().get(&pid).filter(|listed| listed.secret == secret).cloned();
+    listed.inspect(|listed| (listed.signal)(Signal::Cancel)).is_some()
 }
 
 fn deliver(local: &Local, pid: i32, signal: Signal) {

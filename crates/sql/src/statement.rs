@@ -14,6 +14,7 @@ mod respell;
 mod spelling;
 mod subscribe;
 mod tokens;
+mod unparsed;
 mod user;
 
 use std::sync::Arc;
@@ -361,8 +362,8 @@ fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
     let tokens = respell::for_standard_parser(tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
-    let statement = parser.parse_statement()?;
-    parser.expect_token(&Token::EOF)?;
+    let statement = parser.parse_statement().and_then(|whole| parser.expect_token(&Token::EOF).map(|_| whole));
+    let statement = statement.map_err(|error| unparsed::error(error, &parser.into_tokens()))?;
     depth::check_tree(&statement);
     Ok(statement)
 }

@@ -4,11 +4,15 @@
 //! [`Server::connect_with`], so each fails within a bounded time once the server has vanished.
 
 use std::error::Error as _;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use sql::{Error, Result, SqlState};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::{TcpStream, UnixStream, lookup_host};
+use tokio::time::timeout;
 use tokio_postgres::config::{ChannelBinding, Host, SslMode, SslNegotiation, TargetSessionAttrs};
 use tokio_postgres::{Client, Config};
 
@@ -39,6 +43,8 @@ pub struct Server {
     /// What its certificate must call it.
     name: String,
     tls: Tls,
+    /// The host's address that last served. It is tried first, so that a task's connections keep to one server.
+    last_used: Arc<Mutex<Option<SocketAddr>>>,
 }
 
 /// Connects as the option `connection` says.
@@ -66,7 +72,7 @@ impl Server {
         config.ssl_mode(SslMode::Require).ssl_negotiation(SslNegotiation::Direct);
         let host = config.get_hostaddrs().first().map_or_else(|| name.clone(), ToString::to_string);
         let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
-        Ok(Self { config, host, port, name, tls })
+        Ok(Self { config, host, port, name, tls, last_used: Arc::default() })
     }
 
     pub async fn connect(&self) -> Result<Client> {
@@ -77,14 +83,43 @@ impl Server {
         self.config.get_tcp_user_timeout().copied().unwrap_or(SILENCE_LIMIT)
     }
 
-    /// Opens a socket for `sign_in`. The two share one time limit.
-    pub async fn connect_with<T, F>(&self, sign_in: impl FnOnce(Box<dyn Socket>) -> F) -> Result<T>
+    /// Opens a socket for `sign_in`. As in libpq, each of the host's addresses has its own time limit for the two, and
+    /// the next is tried unless a server has refused the user.
+    pub async fn connect_with<T, F>(&self, sign_in: impl Fn(Box<dyn Socket>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let limit = self.config.get_connect_timeout().copied().unwrap_or(CONNECT_TIME_LIMIT);
+        if self.host.starts_with('/') {
+            return self.connect_at(None, &sign_in).await;
+        }
+        let found = timeout(self.time_limit(), lookup_host((self.host.as_str(), self.port))).await;
+        let found = found.map_err(|_| self.unreachable("its name can't be looked up in time"))?;
+        let mut addresses = Vec::from_iter(found.map_err(|why| self.unreachable(why))?);
+        let last_used = *self.last_used.lock();
+        addresses.sort_by_key(|address| Some(*address) != last_used);
+        let mut failures = Vec::new();
+        for address in addresses {
+            match self.connect_at(Some(address), &sign_in).await {
+                Err(error) if error.sqlstate == CONNECTION_FAILURE => failures.push((address, error)),
+                outcome => return outcome.inspect(|_| *self.last_used.lock() = Some(address)),
+            }
+        }
+        let (_, last) = failures.pop().ok_or_else(|| self.unreachable("its name has no address"))?;
+        let others = failures.iter().map(|(address, error)| format!("At {}: {}.", address.ip(), error.message));
+        Err(if failures.is_empty() { last } else { last.with_detail(Vec::from_iter(others).join(" ")) })
+    }
+
+    fn time_limit(&self) -> Duration {
+        self.config.get_connect_timeout().copied().unwrap_or(CONNECT_TIME_LIMIT)
+    }
+
+    /// Without an address, the host is the folder of a socket.
+    async fn connect_at<T, F>(&self, address: Option<SocketAddr>, sign_in: &impl Fn(Box<dyn Socket>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let connect = async {
-            let socket = self.open_socket().await?;
+            let socket = self.open_socket(address).await?;
             if self.config.get_channel_binding() == ChannelBinding::Require && socket.end_point().is_none() {
                 let hint =
                     "Turn on TLS there, with an RSA or ECDSA certificate, or take that out of the connection string.";
@@ -92,17 +127,17 @@ impl Server {
             }
             sign_in(socket).await
         };
-        let connected = tokio::time::timeout(limit, connect).await;
+        let connected = timeout(self.time_limit(), connect).await;
         connected.unwrap_or_else(|_| Err(self.unreachable("it does not answer")))
     }
 
-    async fn open_socket(&self) -> Result<Box<dyn Socket>> {
+    async fn open_socket(&self, address: Option<SocketAddr>) -> Result<Box<dyn Socket>> {
         let unreachable = |why: std::io::Error| self.unreachable(why);
-        if self.host.starts_with('/') {
+        let Some(address) = address else {
             let path = format!("{}/.s.PGSQL.{}", self.host, self.port);
             return Ok(Box::new(UnixStream::connect(path).await.map_err(unreachable)?));
-        }
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await.map_err(unreachable)?;
+        };
+        let socket = TcpStream::connect(address).await.map_err(unreachable)?;
         socket.set_nodelay(true).and_then(|()| limit_silence(&socket, self.silence_limit())).map_err(unreachable)?;
         self.tls
             .secure(socket, &self.name)

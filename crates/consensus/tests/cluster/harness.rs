@@ -19,16 +19,27 @@ const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// Long enough for several elections, for showing that none leads anywhere.
 pub const A_WHILE: Duration = Duration::from_secs(5);
 
+/// The command that has all before it erased from the logs.
+pub const ERASE: u64 = u64::MAX;
+
+/// All commands, and the place of the last [`ERASE`].
 #[derive(Default, Serialize, Deserialize)]
-pub struct Numbers(pub Vec<u64>);
+pub struct Numbers(pub Vec<u64>, Option<u64>);
 
 impl Machine for Numbers {
     type Command = u64;
     type Reply = usize;
 
     fn apply(&mut self, number: u64) -> usize {
+        if number == ERASE {
+            self.1 = Some(self.0.len() as u64);
+        }
         self.0.push(number);
         self.0.len() - 1
+    }
+
+    fn erasure(&self) -> Option<u64> {
+        self.1
     }
 }
 

@@ -1,6 +1,7 @@
 //! Whole clusters under faults. Every write checks that nothing confirmed or read before it has been lost.
 
 mod disks;
+mod erasure;
 mod failover;
 mod forks;
 mod formation;

@@ -127,7 +127,7 @@ fn run_with_two_bad_machines(seed: u64) {
     cluster.settle();
 }
 
-fn for_each_seed(run: fn(u64)) {
+pub fn for_each_seed(run: fn(u64)) {
     let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").unwrap();
     std::thread::scope(|scope| {

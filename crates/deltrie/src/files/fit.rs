@@ -81,6 +81,7 @@ impl Fitter {
         for (at, (target, given)) in self.columns.fields().iter().zip(given).enumerate() {
             let name = target.name();
             if let Some((field, values)) = given {
+                self.check_decimal_marks(&values, target)?;
                 let values = self.respelled(values, &SqlType::of_field(target))?;
                 fields.push(field.with_name(name).with_data_type(values.data_type().clone()).with_nullable(true));
                 columns.push(values);
@@ -110,6 +111,30 @@ impl Fitter {
         }
     }
 
+    /// Refuses a number with the other mark, while it is still spelled as in the file.
+    fn check_decimal_marks(&self, values: &ArrayRef, target: &Field) -> Result<()> {
+        let Some(texts) = values.as_string_opt::<i32>().filter(|_| SqlType::of_field(target).is_numeric()) else {
+            return Ok(());
+        };
+        let (other, advice) = match self.options.decimal_mark {
+            None => (b',', "if its comma is decimal, give --decimal-mark comma"),
+            Some(DecimalMark::Point) => (b',', "--decimal-mark says point"),
+            Some(DecimalMark::Comma) => (b'.', "--decimal-mark says comma"),
+        };
+        if memchr::memchr(other, texts.value_data()).is_some()
+            && let Some(at) = texts.iter().position(|text| text.is_some_and(|text| text.as_bytes().contains(&other)))
+        {
+            let (column, row, value) = (target.name(), self.fitted_rows + at + 1, texts.value(at));
+            bail!(
+                "column \"{column}\" of table \"{}\" is {}, but row {row} holds {value:.100}; {advice}. Marks between \
+                 thousands are not read",
+                self.table,
+                SqlType::of_field(target)
+            );
+        }
+        Ok(())
+    }
+
     fn respelled(&self, values: ArrayRef, to: &SqlType) -> Result<ArrayRef> {
         if SqlType::holding(values.data_type()) != SqlType::Text {
             return Ok(values);
@@ -128,6 +153,14 @@ impl Fitter {
 
 pub fn unknown_column(table: &str, name: &str) -> anyhow::Error {
     anyhow!("table \"{table}\" has no column \"{name:.100}\"; to leave it out, name it with --ignore")
+}
+
+/// What to do about the date that `refusal` calls ambiguous.
+pub fn advice_on_date(refusal: &str) -> &'static str {
+    match refusal.rsplit_once(" holds ").and_then(|(_, date)| year_first(date, DateOrder::Dmy)) {
+        Some(_) => "give --date-order dmy or mdy",
+        None => "write it as 2024-01-31, since --date-order needs a month in digits and a year of four",
+    }
 }
 
 /// Whether pandas gives this name, at this position, to an index that has none of its own.

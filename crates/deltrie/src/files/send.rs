@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 
 use super::cuts::Cuts;
 use super::digest::Digest;
+use super::fit::advice_on_date;
 use super::identity::Rewritten;
 use super::load::retracts;
 use super::read::{Part, Parts};
@@ -284,7 +285,7 @@ pub fn signed(
             field.name()
         ),
         message if message.ends_with(sql::WOULD_ROUND) => anyhow!("{message}; --round allows that"),
-        message if message.ends_with(sql::IS_AMBIGUOUS) => anyhow!("{message}; give --date-order dmy or mdy"),
+        message if message.ends_with(sql::IS_AMBIGUOUS) => anyhow!("{message}; {}", advice_on_date(&message)),
         message if let Some(detail) = &error.detail => anyhow!("{message}. {}", detail.trim_end_matches('.')),
         message => anyhow!(message),
     })

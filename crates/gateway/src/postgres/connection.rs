@@ -21,7 +21,7 @@ use session::transaction::{Transaction, must_be_alone};
 use sql::{Error, Result, SqlState};
 
 use super::execute::Outcome;
-use super::interrupt::{Interrupt, Key};
+use super::interrupt::Interrupt;
 use super::long_insert;
 use super::lookup::{RecentLookups, Signature, Template};
 use super::rows::{Layout, Rows, describe};
@@ -89,20 +89,14 @@ pub enum Progress {
 }
 
 impl Connection {
-    pub fn new(
-        frontend: Arc<Frontend>,
-        caller: Caller,
-        wire: Wire,
-        settings: Settings,
-        key: &Key,
-        interrupt: Interrupt,
-    ) -> Self {
-        let (guest, cancel) = (wire.guest(), key.canceller());
-        let entry = frontend.activity.register(key.id, &caller.name, guest.client, move |signal| {
+    pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings) -> Self {
+        let (guest, (cancel, cancelled)) = (wire.guest(), tokio::sync::watch::channel(()));
+        let interrupt = Interrupt::new(cancelled);
+        let entry = frontend.activity.register(&caller.name, guest.client, move |signal| {
             if signal == Signal::Terminate {
                 guest.terminate();
             }
-            cancel();
+            cancel.send_replace(());
         });
         entry.set_application(settings.chosen(APPLICATION).unwrap_or_default());
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());

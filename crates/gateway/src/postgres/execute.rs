@@ -225,7 +225,7 @@ impl Connection {
             facts,
             backends,
             user: self.caller.name.clone(),
-            process_id: self.interrupt.id,
+            process_id: self.entry.pid,
             settings: introspection::Settings::new(settings, self.settings.rehearsal()),
             lists: Default::default(),
             session: self.session.clone(),

@@ -13,7 +13,6 @@ use session::access::Caller;
 use sql::{Error, Result, SqlState};
 
 use super::connection::Connection;
-use super::interrupt::Cancellers;
 use super::settings::Settings;
 use super::wire::{Fields, Wire};
 use crate::listener::{Guest, Socket};
@@ -52,9 +51,7 @@ pub fn ask(
     });
     // The conversation ends when its client does, and is never cut off inside a commit.
     frontend.sql_runtime.clone().spawn(async move {
-        let cancellers = Cancellers::default();
-        let (key, interrupt) = cancellers.register();
-        Connection::new(frontend, caller, server, Settings::default(), &key, interrupt).run().await.ok();
+        Connection::new(frontend, caller, server, Settings::default()).run().await.ok();
     });
     async_stream::try_stream! {
         if text.contains('\0') {

@@ -3,7 +3,6 @@
 //! Only work that has no effect is ever interrupted. Once a write has gone into a tick it runs to its end, so that the
 //! client learns its outcome.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,22 +15,7 @@ use tokio::time::Instant;
 
 use super::wire::{CONNECTION_FAILURE, Wire};
 
-/// The connections that a request to cancel may name.
-#[derive(Default)]
-pub struct Cancellers {
-    by_key: Mutex<HashMap<(i32, i32), watch::Sender<()>>>,
-}
-
-/// A connection's entry in [`Cancellers`], for as long as this lives.
-pub struct Key<'a> {
-    pub id: i32,
-    pub secret: i32,
-    cancellers: &'a Cancellers,
-}
-
 pub struct Interrupt {
-    /// That of its [`Key`].
-    pub id: i32,
     cancelled: watch::Receiver<()>,
     limit: Option<(Instant, Duration)>,
     /// A copy of the two, for work that can't wait for them, and asks now and then.
@@ -45,37 +29,13 @@ struct Terms {
     limit: Option<(Instant, Duration)>,
 }
 
-impl Cancellers {
-    pub fn register(&self) -> (Key<'_>, Interrupt) {
-        let (id, secret) = (rand::random_range(1..i32::MAX), rand::random());
-        let (sender, cancelled) = watch::channel(());
-        self.by_key.lock().insert((id, secret), sender);
-        let shared = Arc::new(Mutex::new(Terms { cancelled: cancelled.clone(), limit: None }));
-        (Key { id, secret, cancellers: self }, Interrupt { id, cancelled, limit: None, shared, committed: false })
-    }
-
-    pub fn cancel(&self, id: i32, secret: i32) {
-        if let Some(sender) = self.by_key.lock().get(&(id, secret)) {
-            sender.send_replace(());
-        }
-    }
-}
-
-impl Key<'_> {
-    /// Does what a request to cancel would.
-    pub fn canceller(&self) -> impl Fn() + Send + Sync + use<> {
-        let sender = self.cancellers.by_key.lock()[&(self.id, self.secret)].clone();
-        move || sender.send_replace(())
-    }
-}
-
-impl Drop for Key<'_> {
-    fn drop(&mut self) {
-        self.cancellers.by_key.lock().remove(&(self.id, self.secret));
-    }
-}
-
 impl Interrupt {
+    /// `cancelled` changes with each request to cancel.
+    pub fn new(cancelled: watch::Receiver<()>) -> Self {
+        let shared = Arc::new(Mutex::new(Terms { cancelled: cancelled.clone(), limit: None }));
+        Self { cancelled, limit: None, shared, committed: false }
+    }
+
     /// A request to cancel that came while nothing ran does not apply to what comes next.
     pub fn forget_requests(&mut self) {
         self.cancelled.mark_unchanged();

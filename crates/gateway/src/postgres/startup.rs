@@ -44,7 +44,6 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         let message = "too many connections: this node has no memory for another";
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     }
-    let (key, interrupt) = port.cancellers.register();
     let settings = match initial_settings(&parameters) {
         Ok(settings) => settings,
         Err(error) => return refuse(wire, error).await,
@@ -54,10 +53,10 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
     for (name, value) in settings.reported() {
         wire.put(ParameterStatus::new(name.into(), value.into()));
     }
-    wire.put(BackendKeyData::new(key.id, SecretKey::I32(key.secret)));
     session::upgrade::wait_for_review(&port.frontend.node).await;
     session::upgrade::settle_new_cluster(&port.frontend.node).await;
-    let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings, &key, interrupt);
+    let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings);
+    connection.wire.put(BackendKeyData::new(connection.entry.pid, SecretKey::I32(connection.entry.secret)));
     if let Err(mut error) = connection.run().await {
         if connection.wire.guest().is_terminated() {
             error = Error::new(ADMIN_SHUTDOWN, "terminating connection due to administrator command");
@@ -78,7 +77,7 @@ async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)
             }
             (Ok(Greeting::Tls | Greeting::Gss), _) => wire.put_byte(b'N'),
             (Ok(Greeting::Cancel { id, secret }), _) => {
-                port.cancellers.cancel(id, secret);
+                port.frontend.activity.cancel(id, secret).await;
                 // Without the end of its TLS session, libpq would say that the request had failed.
                 wire.close().await;
                 return None;

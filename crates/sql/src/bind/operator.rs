@@ -53,9 +53,21 @@ impl Binder<'_> {
                 build::not(self.compare_exprs(left, Operator::IsNotDistinctFrom, right)?)
             }
             Expr::Between { expr, negated, low, high } => {
+                let (low, is_symmetric) = match &**low {
+                    Expr::Prefixed { prefix, value } if prefix.value == "SYMMETRIC" => (value, true),
+                    _ => (low, false),
+                };
                 let (value, low, high) = (self.expr(expr)?, self.expr(low)?, self.expr(high)?);
-                let above = self.compare(value.clone(), Operator::GtEq, low)?;
-                unless(*negated, build::and([above, self.compare(value, Operator::LtEq, high)?]))
+                let swapped = is_symmetric.then(|| (high.clone(), low.clone()));
+                let mut within = |low, high| -> Result<Scalar> {
+                    let above = self.compare(value.clone(), Operator::GtEq, low)?;
+                    Ok(build::and([above, self.compare(value.clone(), Operator::LtEq, high)?]))
+                };
+                let straight = within(low, high)?;
+                match swapped {
+                    Some((low, high)) => unless(*negated, build::or([straight, within(low, high)?])),
+                    None => unless(*negated, straight),
+                }
             }
             Expr::InList { expr, list, negated } => {
                 let mut list = list.iter().map(|item| self.row(item)).collect::<Result<Vec<_>>>()?;

@@ -413,6 +413,12 @@ impl<'a> Executor<'a> {
             let (udaf, mut args) = self.call(aggregate, &column.data_type, &mut computed);
             let directions =
                 if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
+            if matches!(aggregate.function, Aggregator::Other(..)) && !matches!(args[1], Expr::Literal(..)) {
+                let inputs = aggregate.args.iter().map(|arg| arg.data_type().arrow()).collect();
+                let joined = super::pick::joined(directions.to_vec(), aggregate.distinct, inputs);
+                calls.push(joined.call(args).alias(column.field_name()));
+                continue;
+            }
             // A key's repeat decides nothing, and DataFusion would take it for the next key.
             let mut seen = HashSet::new();
             let keys = args.split_off(args.len() - directions.len()).into_iter().zip(directions);

@@ -11,8 +11,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use super::depth;
-use crate::ast::{BinaryOperator, DataType, Expr, TrimWhereField, UnaryOperator};
+use super::{depth, is_word};
+use crate::ast::{BinaryOperator, DataType, Expr, Ident, TrimWhereField, UnaryOperator};
 use crate::budget;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
@@ -172,6 +172,18 @@ fn parse_in(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr,
     })
 }
 
+/// Parses `[NOT] BETWEEN [A]SYMMETRIC`. The tree has no field for `SYMMETRIC`, so it becomes a prefix of the first bound.
+fn parse_between(parser: &mut Parser, value: Expr) -> Result<Expr, ParserError> {
+    let negated = parser.parse_keyword(Keyword::NOT);
+    parser.expect_keyword(Keyword::BETWEEN)?;
+    let is_symmetric = is_word(&parser.next_token(), "symmetric");
+    let mut between = parser.parse_between(value, negated)?;
+    if is_symmetric && let Expr::Between { low, .. } = &mut between {
+        **low = Expr::Prefixed { prefix: Ident::new("SYMMETRIC"), value: low.clone() };
+    }
+    Ok(between)
+}
+
 /// Parses what follows `TRIM (`. The parser itself drops the side of `TRIM(LEADING text, characters)`.
 fn parse_trim(parser: &mut Parser) -> Result<Expr, ParserError> {
     let side = parser.parse_one_of_keywords(&[Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING]);
@@ -281,6 +293,13 @@ impl Dialect for Bounded {
             return Some(parse_quantified(parser, Box::new(left.clone()), op, quantifier));
         }
         let negated = parser.peek_keyword(NOT);
+        let ahead = |count| parser.peek_nth_token_ref(usize::from(negated) + count);
+        if is_word(ahead(0), "between")
+            && (is_word(ahead(1), "symmetric") || is_word(ahead(1), "asymmetric"))
+            && !is_word(ahead(2), "and")
+        {
+            return Some(parse_between(parser, left.clone()));
+        }
         let is_paren = |ahead| parser.peek_nth_token_ref(usize::from(negated) + ahead).token == Token::LParen;
         if is_paren(1) && is_paren(2) && parser.parse_keywords(if negated { &[NOT, IN] } else { &[IN] }) {
             return Some(parse_in(parser, Box::new(left.clone()), negated));

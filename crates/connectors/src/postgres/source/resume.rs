@@ -150,7 +150,9 @@ impl Log {
 fn restored(task: &Task) -> Failure {
     lost(
         task,
-        "the PostgreSQL server has been restored or replaced, and its log is not the one that was read".to_owned(),
+        "the PostgreSQL server has been restored or replaced, and its log is not the one that was read. A promoted \
+         standby is sure to have all of that only if it was in synchronized_standby_slots"
+            .to_owned(),
     )
 }
 

@@ -82,7 +82,7 @@ impl Reader {
                     text.read_more()?;
                 }
                 Some(Err(error)) if error.is_data() => bail!("each line must be one JSON object, but row {row} is not"),
-                Some(Err(_)) => bail!("row {row} is not valid JSON in UTF-8"),
+                Some(Err(error)) => bail!("row {row} is not valid JSON: {}", describe(&error, text.rest())),
             }
         }
         let batch = self.batch.take()?;
@@ -157,4 +157,26 @@ fn array_text(json: &str, item_type: &SqlType) -> Result<String> {
 /// A number that the window cuts short, as `1.` or `-`, is reported as invalid, and not as unfinished.
 fn is_in_last_line(error: &serde_json::Error, window: &[u8]) -> bool {
     error.is_syntax() && error.line() > memchr::memchr_iter(b'\n', window).count()
+}
+
+/// The parser counts lines from the start of `window`, so this shows the text there instead.
+fn describe(error: &serde_json::Error, window: &[u8]) -> String {
+    const SHOWN_BYTES: usize = 30;
+    let line = window.split(|byte| *byte == b'\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
+    let (before, after) = line.split_at(error.column().saturating_sub(1).min(line.len()));
+    let near = [&before[before.len().saturating_sub(SHOWN_BYTES)..], &after[..after.len().min(SHOWN_BYTES)]].concat();
+    let near = String::from_utf8_lossy(&near).replace(char::is_control, " ");
+    let said = error.to_string();
+    let why = match said.rsplit_once(" at line ").map_or(&*said, |(why, _)| why) {
+        _ if after.starts_with(b"NaN") || after.starts_with(b"Infinity") => "NaN and Infinity need quotes",
+        _ if line
+            .utf8_chunks()
+            .next()
+            .is_some_and(|it| it.valid().len() <= before.len() && !it.invalid().is_empty()) =>
+        {
+            "it is not in UTF-8"
+        }
+        why => why,
+    };
+    format!("{why}, near {near}")
 }

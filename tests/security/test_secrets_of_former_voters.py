@@ -1,7 +1,6 @@
-"""The log of a node that no longer votes keeps the secrets that it had in the clear."""
+"""Secrets that lay in the clear also leave the log of a node that no longer votes."""
 
 from harness import eventually
-from harness.known import KnownIssue, certain_known_issue
 from harness.users import make_credentials
 
 
@@ -15,7 +14,6 @@ def has_secret(node):
     return any(b"sesame-in-a-secret" in read(path) for path in node.dir.rglob("*"))
 
 
-@certain_known_issue
 def test_a_secret_is_erased_on_a_node_that_has_lost_its_vote(start_cluster, tmp_path):
     cluster = start_cluster(nodes=4, machines=3, workers=1).wait_settled()
     cluster[1].sql("CREATE SECRET spare AS 'sesame-in-a-secret'")
@@ -30,6 +28,4 @@ def test_a_secret_is_erased_on_a_node_that_has_lost_its_vote(start_cluster, tmp_
         node.credentials = cluster.credentials
     cluster.restart_all().wait_settled()
     assert former.address not in cluster[1].status()["voters"]
-    eventually(lambda: not any(has_secret(node) for node in cluster.nodes if node is not former))
-    if has_secret(former):
-        raise KnownIssue
+    eventually(lambda: not any(map(has_secret, cluster.nodes)))
