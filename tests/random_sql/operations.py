@@ -248,7 +248,7 @@ def is_null(draw, _):
 def among(draw, _):
     left = draw.any()
     forms = ["IN ({1}, {2})", "NOT IN ({1}, {2})", "IN ({1}, NULL, {2})", "BETWEEN {1} AND {2}"]
-    forms += ["NOT BETWEEN {1} AND {2}"] + ["= ANY (ARRAY[{1}, {2}])"] * (left.sort not in (INTS, TEXTS))
+    forms += ["NOT BETWEEN {1} AND {2}", "BETWEEN SYMMETRIC {1} AND {2}"] + ["= ANY (ARRAY[{1}, {2}])"] * (left.sort not in (INTS, TEXTS))
     others = draw.of(left.sort), draw.of(left.sort)
     one_of(left.sort, "", (), (left, *others))
     return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, *others))
