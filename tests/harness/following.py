@@ -32,18 +32,43 @@ class Following:
         """With its error."""
         return self.node.sql("SELECT state, error FROM system.sources WHERE name = 'shop'")[0]
 
-    def catch_up(self, seconds=60):
-        """Waits until all tables have passed a commit that is made now, or the source has stopped."""
+    def catch_up(self, seconds=60, meanwhile=lambda query: None):
+        """Waits until all tables have passed a commit that is made now, or the source has stopped.
+
+        `meanwhile` gets a query for that commit, each time that it is found to show.
+        """
         [(mark,)] = self.upstream.sql("INSERT INTO public.marks DEFAULT VALUES RETURNING id")
         query = f"SELECT id FROM shop.marks WHERE id = {mark}"
+
+        def has_caught_up():
+            is_shown = self.node.sql(query)
+            if is_shown:
+                meanwhile(query)
+            state = self.state()[0]
+            return is_shown and state in SETTLED or state == "stopped"
+
         try:
-            eventually(lambda: self.node.sql(query) and self.state()[0] in SETTLED or self.state()[0] == "stopped", seconds)
+            eventually(has_caught_up, seconds)
         except AssertionError as error:
             raise AssertionError(f"the source has not caught up: {self.state()}") from error
 
     def check_equal(self, query="SELECT * FROM {} ORDER BY 1"):
-        self.catch_up()
-        assert self.node.sql(query.format("shop.t")) == self.upstream.sql(query.format("t")), self.state()
+        """Before that, `t` may be refused beside a later commit, or lack its new columns. It may not show other rows."""
+        early, names = [], lambda it: [column.name for column in it.execute("SELECT * FROM shop.t LIMIT 0").description]
+
+        def look(mark):
+            with contextlib.suppress(psycopg.Error), self.node.connect() as ours:
+                ours.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                if ours.execute(f"{mark} AND (SELECT count(*) FROM shop.t) >= 0").fetchall():
+                    early.append((names(ours), ours.execute(query.format("shop.t")).fetchall()))
+
+        self.catch_up(meanwhile=look)
+        theirs = self.upstream.sql(query.format("t"))
+        assert self.node.sql(query.format("shop.t")) == theirs, self.state()
+        with self.node.connect() as ours:
+            last = names(ours)
+        for columns, rows in early:
+            assert rows == theirs or columns == last[: len(columns)] != last, "it was behind, and could be read"
 
     def why_stopped(self):
         """Why the table `t` has stopped, while the source goes on."""

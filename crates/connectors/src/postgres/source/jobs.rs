@@ -209,8 +209,7 @@ impl Jobs {
                 refit.table.relation = current(&catalog, refit.table.relation.lineage)?;
             }
             let tables = migrated.iter().map(|refit| refit.table.clone()).collect();
-            let only_adds = |refit: &&Refit| refit.target(&source.name).only_adds_to(&refit.table.relation);
-            let going_on = migrated.iter().filter(only_adds).cloned().collect();
+            let going_on = migrated.iter().filter(|refit| refit.goes_on(&source.name)).cloned().collect();
             let since = Lsn(self.position.load(SeqCst));
             self.spawn(on, tables, going_on, async move |helper| {
                 let carried = Prepared::new(&helper.task, migrated, Filling::Carried(reading));
@@ -234,7 +233,7 @@ impl Jobs {
             let add = |catalog: &mut Catalog, source: &mut Connector| {
                 for shape in &shapes {
                     let mut trial = (catalog.clone(), source.clone());
-                    match Followed::add(&mut trial.0, &mut trial.1, shape) {
+                    match Followed::add(&mut trial.0, &mut trial.1, shape, members) {
                         Ok(_) => (*catalog, *source) = trial,
                         Err(error) => tracing::warn!(source = source.name, %error, "a published table is left out"),
                     }

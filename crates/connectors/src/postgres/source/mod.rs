@@ -138,7 +138,8 @@ pub async fn find_table(
         .with_hint(format!("Run ALTER PUBLICATION {publication} ADD TABLE ... in PostgreSQL first.")));
     };
     check_is_readable(&upstream, &shape, filter.as_deref()).await?;
-    Ok(move |catalog: &mut Catalog, source: &mut Connector| Followed::add(catalog, source, &shape))
+    let members = upstream.members().await?;
+    Ok(move |catalog: &mut Catalog, source: &mut Connector| Followed::add(catalog, source, &shape, &members))
 }
 
 async fn check_is_readable(upstream: &Upstream, shape: &Shape, filter: Option<&str>) -> Result<()> {

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use node::{Position, PositionWriter, StagedWrite};
 use pgwire_replication::Lsn;
 use session::rewrite::Filling;
-use sql::{Catalog, Connector, Result};
+use sql::{Catalog, Connector, Result, SqlType};
 
 use super::filter;
 use super::pgoutput::{Oid, Xid};
 use super::shape::Shape;
-use super::tables::{Followed, add_enums, has_its_name, is_about_a_value, stored_as_text, table_names};
+use super::tables::{Followed, add_enum, add_enums, has_its_name, is_about_a_value, stored_as_text, table_names};
 use super::upstream::Horizon;
 use crate::migration::{Migration, Target, TargetColumn, current, rename_tables};
 use crate::task::{Task, changed_to};
@@ -40,11 +40,17 @@ impl Refit {
         Target { table: self.table.relation.lineage, columns: columns.collect(), key }
     }
 
+    /// Whether the stream can write to its table while the job runs.
+    pub fn goes_on(&self, schema: &str) -> bool {
+        self.target(schema).only_adds_to(&self.table.relation)
+    }
+
     /// Gives the tables of `refits` their new names and labels. One that can't get the rest is stopped.
     pub fn begin_all(catalog: &mut Catalog, source: &mut Connector, refits: &[Self]) -> Result<()> {
         for refit in refits {
             let mut trial = catalog.clone();
             let begun = add_enums(&mut trial, &source.name, &refit.later)
+                .and_then(|()| refit.add_labels(&mut trial, &source.name))
                 .and_then(|()| refit.target(&source.name).begin(&mut trial));
             match (refit.later.flaw(), begun) {
                 (Some(why), _) => refit.table.stop(source, &why),
@@ -54,6 +60,19 @@ impl Refit {
             }
         }
         Self::rename_all(catalog, source, refits)
+    }
+
+    /// A column keeps its enum here when the upstream renames that, and must still get the new labels.
+    fn add_labels(&self, catalog: &mut Catalog, schema: &str) -> Result<()> {
+        for (column, target) in self.later.columns.iter().zip(self.target(schema).columns) {
+            let (Some(upstream), Some(was), None) = (&column.enum_type, target.was, target.new_type) else { continue };
+            let held = SqlType::of_field(self.table.relation.schema.field(was));
+            let Some(held) = held.item().unwrap_or(&held).as_enum() else { continue };
+            let ours =
+                catalog.objects().find(|it| it.is_type() && it.name.sql() == held.name).map(|it| it.name.clone());
+            ours.map_or(Ok(()), |name| add_enum(catalog, &name, upstream))?;
+        }
+        Ok(())
     }
 
     /// Gives only the tables themselves their new names.
@@ -100,6 +119,8 @@ pub struct Prepared {
     /// The shapes that the log may still have, of those whose rows were carried over.
     pub former: Vec<Shape>,
     pub start: Start,
+    /// Those that get no successor and stay with the stream. It has written to them since `start`, so they lack nothing.
+    pub never_behind: Vec<Oid>,
     /// With what has been written to them so far.
     pub staged: Option<StagedWrite>,
     /// The notes about the filters of those that were copied.
@@ -116,12 +137,20 @@ impl Prepared {
         let targets = refits.iter().map(|refit| (refit.target(&source.name), filling.clone())).collect();
         let mut prepared = Self { migration: Migration::prepare(task, targets).await?, ..Self::default() };
         let catalog = task.node.known_catalog();
-        for Refit { table, later, .. } in refits {
-            let relation = prepared.migration.version(&catalog, table.relation.lineage)?;
-            prepared.tables.push(Followed { relation, shape: later });
-            prepared.former.extend(matches!(filling, Filling::Carried(_)).then_some(table.shape));
+        for refit in refits {
+            let relation = prepared.migration.version(&catalog, refit.table.relation.lineage)?;
+            if matches!(filling, Filling::Carried(_)) {
+                let is_live = relation.id == refit.table.relation.id && refit.goes_on(&source.name);
+                prepared.never_behind.extend(is_live.then_some(refit.later.oid));
+                prepared.former.push(refit.table.shape);
+            }
+            prepared.tables.push(Followed { relation, shape: refit.later });
         }
         Ok(prepared)
+    }
+
+    pub fn former_of(&self, table: &Followed) -> Option<Shape> {
+        self.former.iter().find(|it| it.oid == table.shape.oid).cloned()
     }
 
     /// Gives `source` the filters that they were copied with.

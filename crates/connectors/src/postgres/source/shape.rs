@@ -204,6 +204,13 @@ impl Shape {
         self.membership == later.membership && self.version.split(' ').next() == later.version.split(' ').next()
     }
 
+    /// A rewrite takes new columns' values in older rows out of the catalog, but the log may still have such rows to come.
+    pub fn keep_older_values(&mut self, before: &Self) {
+        for (column, known) in self.columns.iter_mut().zip(&before.columns) {
+            column.missing.clone_from(&known.missing);
+        }
+    }
+
     /// Has its next copy wait for the transactions that are open, as if its publication had been altered.
     pub fn require_slot(&mut self) {
         self.version.clear();

@@ -146,6 +146,10 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
                 tables.push(TableChanges::new(table, None, Start::at(at)));
             }
         }
+        if let Some(pending) = &pending {
+            let live = pending.tables.iter().filter(|it| pending.never_behind.contains(&it.shape.oid));
+            tables.extend(live.map(|it| TableChanges::new(it.clone(), pending.former_of(it), Start::at(at))));
+        }
         let mut stream = Stream::new(on, log, tables, pending, position).await?;
         (stream.lead, stream.received) = (Some((&mut *writer, &mut jobs)), from);
         let Err(end) = stream.run().await;
@@ -197,7 +201,7 @@ pub async fn read_missed(on: Worker<'_>, events: Events, prepared: Prepared, hol
 }
 
 impl<'a> Stream<'a> {
-    /// One for `tables` and for the `pending` ones.
+    /// One for `tables`, and for the `pending` ones that lack a part of the log.
     async fn new(
         on: Worker<'a>,
         log: Log,
@@ -210,9 +214,9 @@ impl<'a> Stream<'a> {
         let mut staged = None;
         if let Some(pending) = &mut pending {
             pending.note_filters(&mut source);
-            for table in pending.tables.iter().filter(|it| !pending.refused.contains_key(&it.shape.oid)) {
-                let former = pending.former.iter().find(|it| it.oid == table.shape.oid).cloned();
-                tables.push(TableChanges::new(table.clone(), former, pending.start.clone()));
+            let needs_log = |oid| !pending.refused.contains_key(oid) && !pending.never_behind.contains(oid);
+            for table in pending.tables.iter().filter(|it| needs_log(&it.shape.oid)) {
+                tables.push(TableChanges::new(table.clone(), pending.former_of(table), pending.start.clone()));
             }
             staged = pending.staged.take();
         }
@@ -643,7 +647,10 @@ impl<'a> Stream<'a> {
         self.unreached.get_or_insert((self.reviewed.log_end, SystemTime::now()));
         self.last_review = (Instant::now(), began.elapsed());
         findings.stopped.iter().for_each(|oid| _ = self.tables.remove(oid));
-        for shape in findings.harmless.iter().filter_map(|oid| findings.shapes.remove(oid)) {
+        for mut shape in findings.harmless.iter().filter_map(|oid| findings.shapes.remove(oid)) {
+            if let Some(known) = self.tables.get(&shape.oid).filter(|it| !self.is_saved(&it.table)) {
+                shape.keep_older_values(&known.table.shape);
+            }
             self.tables.entry(shape.oid).and_modify(|known| known.table.shape = shape);
         }
         let Some((_, jobs)) = &mut self.lead else { return Ok(()) };
@@ -661,11 +668,12 @@ impl<'a> Stream<'a> {
 
     /// A job's part of a review. The rest is done once the source's own stream has its tables.
     async fn review_own(&mut self) -> Result<(), End> {
-        for shape in self.on.upstream.shapes(&Vec::from_iter(self.tables.keys().copied())).await? {
+        for mut shape in self.on.upstream.shapes(&Vec::from_iter(self.tables.keys().copied())).await? {
             let Some(TableChanges { table, .. }) = self.tables.get_mut(&shape.oid) else { continue };
             if table.shape != shape && table.shape.drift(&shape) != Drift::Harmless {
                 return Err(End::Again);
             }
+            shape.keep_older_values(&table.shape);
             table.shape = shape;
         }
         Ok(())

@@ -11,6 +11,7 @@ use sql::{
 };
 
 use super::drift::Loss;
+use super::review::Members;
 use super::shape::{Enum, Shape};
 use crate::migration::{current, unsettle};
 use crate::options::invalid;
@@ -57,11 +58,17 @@ impl Followed {
     }
 
     /// Has `source` copy the table of this `shape` while it goes on with the others. Gives our table for it, which may be one that
-    /// exists, or one that has stopped following a table of the same name.
-    pub fn add(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<RelationId> {
+    /// exists, or one that has followed a table of the same name which is no longer among the publication's `members`.
+    pub fn add(catalog: &mut Catalog, source: &mut Connector, shape: &Shape, members: &Members) -> Result<RelationId> {
         let all = Self::all(catalog, source)?;
         let is_stopped = |table: &Self| source.why_stopped(table.relation.lineage).is_some();
-        let namesake = || all.iter().find(|it| is_stopped(it) && it.shape.sql_name() == shape.sql_name());
+        // One that has been revived keeps its old shape until its copy is published.
+        let is_free = |table: &Self| {
+            !members.contains_key(&table.shape.oid)
+                && (is_stopped(table) || source.unsettled.contains_key(&table.relation.lineage))
+        };
+        let namesakes = all.iter().filter(|it| is_free(it) && it.shape.sql_name() == shape.sql_name());
+        let namesake = || namesakes.min_by_key(|it| is_stopped(it));
         let table = match all.iter().find(|it| it.shape.oid == shape.oid).or_else(namesake) {
             Some(table) if !is_stopped(table) && source.unsettled.contains_key(&table.relation.lineage) => {
                 return Ok(table.relation.lineage);
@@ -242,7 +249,7 @@ pub fn add_enums(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<(
 }
 
 /// While a type is in use it can only gain labels.
-fn add_enum(catalog: &mut Catalog, name: &QualifiedName, upstream: &Enum) -> Result<()> {
+pub fn add_enum(catalog: &mut Catalog, name: &QualifiedName, upstream: &Enum) -> Result<()> {
     let labels = Vec::from_iter(upstream.labels.iter().map(|(_, label)| label.clone()));
     let quoted = Vec::from_iter(labels.iter().map(|label| quote_literal(label)));
     let known = match catalog.object_named("type", &name.into(), &SearchPath::DEFAULT).map(|ours| ours.body.clone()) {
