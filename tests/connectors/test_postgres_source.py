@@ -104,7 +104,9 @@ def test_stored_types_that_the_upstream_has_printed_are_keys_and_groups(node, ei
     follow(node, either, f"CREATE TABLE t (id int4range PRIMARY KEY, fee money, span numrange); {rows}")
     assert node.sql("SELECT fee, count(DISTINCT id) FROM shop.t GROUP BY fee") == [("$9.00", 2)]
     assert node.sql("SELECT fee FROM shop.t UNION SELECT fee FROM shop.t UNION SELECT fee FROM shop.t") == [("$9.00",)]
-    for query in ["SELECT fee FROM shop.t UNION SELECT '9'", "SELECT DISTINCT span FROM shop.t"]:
+    levels = "WITH RECURSIVE r AS (SELECT fee FROM shop.t UNION SELECT {} FROM r) SELECT fee FROM r"
+    assert node.sql(levels.format("fee")) == [("$9.00",)]
+    for query in ["SELECT fee FROM shop.t UNION SELECT '9'", "SELECT DISTINCT span FROM shop.t", levels.format("'9'")]:
         with pytest.raises(psycopg.errors.UndefinedFunction):
             node.sql(query)
 

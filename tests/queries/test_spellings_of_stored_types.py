@@ -30,6 +30,15 @@ def test_a_stored_type_is_told_apart_only_as_text(db, stored, values):
     assert db.execute("SELECT count(*) FROM t GROUP BY v::text").fetchall() == [(1,), (1,)]
 
 
+def test_a_recursive_union_tells_a_stored_type_apart_only_as_text(db):
+    db.execute("CREATE TABLE t (v MONEY); INSERT INTO t VALUES ('9'), ('$9.00')")
+    query = "WITH RECURSIVE r AS (SELECT {} FROM t {} SELECT v FROM r WHERE false) SELECT count(*) FROM r"
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="column::text"):
+        db.execute(query.format("v", "UNION"))
+    for allowed in query.format("v::text", "UNION"), query.format("v", "UNION ALL"):
+        assert db.execute(allowed).fetchall() == [(2,)]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

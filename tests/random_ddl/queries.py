@@ -67,6 +67,8 @@ def query(world, is_materialized):
         (f"WITH {own} AS ({inner}) SELECT (SELECT count(*) FROM {own}) * 10 + count(*) AS n FROM {name}", counted),
         (f"SELECT count(*) AS n FROM {name} NATURAL JOIN {world.name(world.any(*RELATIONS))} AS x", counted),
         (f"SELECT count(*) AS n FROM {name} JOIN {name} AS x USING ({first})", counted),
+        (f"SELECT count(x.{first}) AS n FROM {name} ASOF LEFT JOIN {name} AS x USING ({first})", counted),
+        (f"SELECT count(*) AS n FROM {name} AS y ASOF JOIN {name} AS x ON y.{first} > x.{first}", counted),
         (f"SELECT {everything} FROM {name} GROUP BY {first}", copied(other.columns)),
         (f"SELECT * FROM {name} ORDER BY {everything} LIMIT 2", copied(other.columns)),
         (f"SELECT count(*) AS n FROM (SELECT DISTINCT * FROM {name}) AS x", counted),

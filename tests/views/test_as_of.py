@@ -68,18 +68,62 @@ def test_views_and_queries_equal_duckdbs_under_retractions(db, seed):
         "SELECT id, p.minute FROM sales s ASOF JOIN prices p USING (item, minute)",
         f"SELECT id, p.minute FROM sales s LEFT JOIN LATERAL (SELECT * {LATEST} ORDER BY minute DESC LIMIT 1) p ON true",
         f"SELECT id, (SELECT minute {LATEST} ORDER BY 1 DESC LIMIT 1) AS minute FROM sales s",
+        f"SELECT id, (SELECT minute {LATEST} - 1 ORDER BY 1 DESC LIMIT 1) AS minute FROM sales s",
         f"SELECT id, (SELECT max(minute) {LATEST}) AS minute FROM sales s",
     ],
 )
 def test_no_spelling_stores_the_pairs(db, query):
     """There are four million, at over two bytes each."""
-    db.execute(TABLES)
+    db.execute(TABLES + "; ALTER TABLE prices ADD PRIMARY KEY (item, minute)" * ("max" in query))
     db.execute("INSERT INTO sales SELECT i, i % 2, 2 * i + 1 FROM generate_series(1, 4000) i")
     db.execute("INSERT INTO prices SELECT i % 2, 2 * i, i % 97 FROM generate_series(1, 4000) i")
     db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
     assert db.execute("SELECT count(*) FROM v WHERE minute = 2 * id").fetchall() == [(4000,)]
     stored = eventually(lambda: db.execute("SELECT stored_bytes FROM system.views WHERE name = 'v'").fetchone()[0])
     assert stored < 2_000_000
+
+
+@pytest.mark.parametrize("test", ["p.minute <= 50 / s.minute", "p.minute + 1 <= s.minute"])
+@pytest.mark.parametrize("form", ["SELECT minute {} ORDER BY minute DESC LIMIT 1", "SELECT max(minute) {}"])
+def test_a_subquery_does_not_fail_on_rows_that_no_key_reaches(db, form, test):
+    db.execute(f"{TABLES}; ALTER TABLE prices ADD PRIMARY KEY (item, minute)")
+    db.execute("INSERT INTO sales VALUES (1, 1, 5), (2, 2, 0); INSERT INTO prices VALUES (1, 4, 30), (3, 2147483647, 0)")
+    query = f"SELECT id, ({form.format(f'FROM prices p WHERE p.item = s.item AND {test}')}) AS minute FROM sales s"
+    db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
+    for read in query, "TABLE v":
+        assert sorted(db.execute(read).fetchall()) == [(1, 4), (2, None)]
+    db.execute("INSERT INTO sales VALUES (3, 3, 0)")
+    for read in query, "TABLE v":
+        with pytest.raises(psycopg.DataError):
+            db.execute(read)
+
+
+def test_a_negative_row_hides_no_other_of_its_key_from_a_bound_that_could_fail(db):
+    db.execute(f"{TABLES}; INSERT INTO sales VALUES (1, 1, 5)")
+    db.execute("INSERT INTO prices (item, minute, cents, _diff) VALUES (1, 2, 30, 1), (1, 3, 20, -1)")
+    query = f"SELECT (SELECT cents {LATEST} - 1 ORDER BY minute DESC LIMIT 1) AS cents FROM sales s"
+    db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
+    assert db.execute("TABLE v").fetchall() == db.execute(query).fetchall() == [(30,)]
+
+
+def test_an_extreme_takes_negative_rows_alike_whether_it_is_correlated_or_not(db):
+    db.execute(f"{TABLES}; INSERT INTO sales VALUES (1, 1, 5)")
+    db.execute("INSERT INTO prices (item, minute, cents, _diff) VALUES (1, 2, 30, 1), (1, 3, 20, -1)")
+    query = f"SELECT (SELECT max(minute) {LATEST}) AS minute FROM sales s"
+    db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
+    alone = db.execute("SELECT max(minute) FROM prices WHERE item = 1 AND minute <= 5").fetchall()
+    assert db.execute("TABLE v").fetchall() == db.execute(query).fetchall() == alone
+
+
+@pytest.mark.parametrize("name", ["asof", "global"])
+def test_the_word_before_a_join_may_be_a_name(db, name):
+    db.execute("CREATE TABLE one AS SELECT 1 AS n; CREATE TABLE flags AS SELECT true AS asof, false AS global")
+    db.execute(f'CREATE TABLE "{name}" AS SELECT 1 AS n')
+    for condition in [name, f"true AND {name}", f"(n = 1) = {name}", f"NOT NOT {name}"]:
+        query = f"SELECT count(*) FROM one JOIN flags ON {condition} LEFT JOIN one AS other ON true"
+        assert db.execute(query).fetchall() == [(int(name == "asof"),)]
+    for tables in [f"flags, {name} JOIN one USING (n)", f"({name} JOIN one USING (n))"]:
+        assert db.execute(f"SELECT n FROM {tables}").fetchall() == [(1,)]
 
 
 def test_of_tied_rows_a_view_and_its_query_take_the_same(db):

@@ -39,16 +39,21 @@ impl Binder<'_> {
                 let names = Vec::from_iter(names.into_iter().map(|name| name.name));
                 let types = Vec::from_iter(anchor.outputs.iter().map(|(_, column)| column.data_type.clone()));
                 let number = binder.ids.column("", SqlType::Unknown).id;
-                let anchor = binder.carried(anchor, is_distinct);
+                let firsts = anchor.outputs.clone();
+                let anchor = binder.carried(anchor, is_distinct)?;
 
                 let columns = Vec::from_iter(anchor.columns.iter().map(|column| binder.ids.copy(column)));
                 let outputs = shown(&names, &types, &columns);
+                // Under `UNION`, what the step adds is held to the same spellings.
+                for ((_, first), (_, working)) in firsts.iter().zip(&outputs).filter(|_| is_distinct) {
+                    binder.pass_spellings(&[first.scalar()], &working.scalar());
+                }
                 let tree = Tree::Get { origin: Origin::Working(number), columns };
                 binder.with[position].meaning = Meaning::Working(Bound { tree, outputs, order: Vec::new() });
                 let step = binder.body(right)?;
                 let step = binder.step(step, &name, &types)?;
                 check_place(&step.tree, number, &name).transpose()?;
-                let step = binder.carried(step, is_distinct);
+                let step = binder.carried(step, is_distinct)?;
 
                 let columns = Vec::from_iter(anchor.columns.iter().map(|column| binder.ids.copy(column)));
                 let outputs = shown(&names, &types, &columns);
@@ -98,14 +103,17 @@ impl Binder<'_> {
 
     /// What goes from level to level. Under `UNION`, a value that has spellings is compared by its sort key, and itself
     /// comes after all that is compared.
-    fn carried(&mut self, rows: Bound, is_distinct: bool) -> Branch {
+    fn carried(&mut self, rows: Bound, is_distinct: bool) -> Result<Branch> {
+        for (_, column) in rows.outputs.iter().filter(|_| is_distinct) {
+            self.check_equality(&column.scalar())?;
+        }
         let Branch { tree, mut columns } = rows.into_branch();
         let (mut computed, mut spelled) = (Vec::<(Column, Scalar)>::new(), Vec::new());
         for column in columns.iter_mut().filter(|column| is_distinct && column.data_type.has_spellings()) {
             let key = self.new_column(build::equatable(column.scalar()), "key", &mut computed);
             spelled.push(std::mem::replace(column, key));
         }
-        Branch { tree: tree.map(computed), columns: [columns, spelled].concat() }
+        Ok(Branch { tree: tree.map(computed), columns: [columns, spelled].concat() })
     }
 }
 

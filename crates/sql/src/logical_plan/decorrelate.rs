@@ -325,7 +325,7 @@ impl Tree {
 
     /// Makes the counts that reach the top positive. Otherwise a row whose count is negative would take its value out of
     /// the domain, for itself and for other rows.
-    fn drop_signs(&mut self) {
+    pub(super) fn drop_signs(&mut self) {
         match self {
             Self::Get { origin, .. } => {
                 if let Origin::Relation(relation) = origin {

@@ -12,8 +12,10 @@ use repr::SqlType;
 use super::decorrelate::lift_conditions;
 use super::domain::{Copies, Domain};
 use super::{
-    Aggregate, Aggregator, Branch, Dependent, Direction, Ids, JoinKey, JoinKind, Top, Tree, Window, WindowFunction,
+    Aggregate, Aggregator, Branch, Dependent, Direction, Ids, JoinKey, JoinKind, Origin, Top, Tree, Window,
+    WindowFunction,
 };
+use crate::Kind;
 use crate::scalar::{Column, Columns, Scalar, build};
 
 /// Conditions that equate some values of two sides, and put one more in order.
@@ -130,7 +132,9 @@ impl Nearest {
         let approach = Approach::of(&on, &outer, &rows.columns())?;
         let (sorted, compared) = (defined_in(&rows, &first.scalar()), defined_in(&rows, &approach.value));
         let is_nearest = direction.descending == approach.is_from_below && compared.rises_with(&sorted);
-        (is_nearest && !domain.is_used_by(&rows)).then(|| Self { approach, rows, top: top.clone() })
+        // What could fail must not be evaluated for rows that no key reaches.
+        let is_safe = !approach.value.can_fail();
+        (is_nearest && is_safe && !domain.is_used_by(&rows)).then(|| Self { approach, rows, top: top.clone() })
     }
 }
 
@@ -151,6 +155,14 @@ impl Dependent<'_> {
         else {
             return;
         };
+        // Rows whose counts add up to nothing have no extreme, which the nearest alone can't tell.
+        let has_signs = |tree: &&Tree| match tree {
+            Tree::Get { origin: Origin::Relation(relation), .. } => relation.kind != Kind::UpsertTable,
+            _ => false,
+        };
+        if input.operators().iter().any(has_signs) {
+            return;
+        }
         let column = self.ids.column("extreme", args[0].data_type());
         let direction = Direction { descending: *function == Aggregator::Max, nulls_first: false };
         let rows = input.as_ref().clone().map(vec![(column.clone(), args[0].clone())]);
@@ -169,12 +181,20 @@ impl Dependent<'_> {
             let approach = approach.with_outer(&domain.renaming(&copies));
             (values.filter(approach.others.clone()), approach, copies)
         };
-        let (outer, own, copies) = values();
+        let (mut outer, own, copies) = values();
         // A few outer rows then read only their own keys.
         if narrows {
             let (wanted, Approach { keys, .. }, _) = values();
             let equal = |key: JoinKey| build::test(key.right.clone(), equality(&key), key.left);
             rows = rows.join(JoinKind::Semi, wanted, keys.into_iter().map(equal).collect());
+        }
+        // Nor is a bound that could fail evaluated for an outer row whose key has no rows.
+        if own.bound.can_fail() {
+            let (mut present, renaming) = rows.renamed(self.ids);
+            present.drop_signs();
+            let renaming = BTreeMap::from_iter(renaming.into_iter().map(|(old, new)| (old, new.scalar())));
+            let equal = |key: &JoinKey| build::test(key.left.clone(), equality(key), key.right.substitute(&renaming));
+            outer = outer.join(JoinKind::Semi, present, own.keys.iter().map(equal).collect());
         }
         (own.join(outer, JoinKind::Inner, rows, top, self.ids), copies)
     }

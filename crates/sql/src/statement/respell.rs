@@ -46,8 +46,7 @@ fn global_for_as_of(tokens: &mut [TokenWithSpan]) -> Result<()> {
             .skip_while(|it| is_any(it, &["inner", "left", "right", "full", "outer", "cross"]));
         if !is_any(&tokens[at], &["asof", "global"])
             || !kind.next().is_some_and(|it| is_word(it, "join"))
-            || tokens[at - 1].token == Token::Period
-            || is_any(&tokens[at - 1], &["as", "from", "join"])
+            || !may_end_operand(&tokens[at - 1])
         {
             continue;
         }
@@ -57,6 +56,17 @@ fn global_for_as_of(tokens: &mut [TokenWithSpan]) -> Result<()> {
         tokens[at].token = Token::make_keyword("GLOBAL");
     }
     Ok(())
+}
+
+/// Whether a table or an expression can end with `token`. If not, a word after it is a name.
+fn may_end_operand(token: &TokenWithSpan) -> bool {
+    const BEFORE_NAMES: [&str; 13] =
+        ["as", "from", "join", "using", "only", "on", "and", "or", "not", "like", "ilike", "to", "escape"];
+    match &token.token {
+        Token::Word(_) => !is_any(token, &BEFORE_NAMES),
+        Token::Number(..) | Token::Placeholder(_) | Token::DollarQuotedString(_) => true,
+        other => other.to_string().ends_with([')', ']', '\'']),
+    }
 }
 
 /// No table inherits from another, so `ONLY` before one means nothing.
