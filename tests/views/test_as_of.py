@@ -173,3 +173,22 @@ def test_a_join_that_has_tens_of_billions_of_pairs_meets_only_those_that_it_need
         db.execute(f"INSERT INTO {table} SELECT i % 2, i FROM generate_series(1, 300000) i")
     db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
     assert db.execute("SELECT count(*) FROM v").fetchall() == [(rows,)]
+
+
+@pytest.mark.parametrize(
+    ("join", "warns"),
+    [
+        ("JOIN prices p ON s.item = p.item AND s.minute >= p.minute", True),
+        ("CROSS JOIN prices p", True),
+        ("ASOF JOIN prices p ON s.item = p.item AND s.minute >= p.minute", False),
+        ("JOIN prices p ON s.item = p.item AND s.minute BETWEEN p.minute AND p.minute + 5", False),
+        ("JOIN prices p ON s.id = p.item AND s.minute >= p.minute", False),
+        ("JOIN prices p ON s.item = p.item", False),
+    ],
+)
+def test_a_view_that_must_test_all_pairs_says_so(db, join, warns):
+    db.execute(TABLES)
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(f"CREATE MATERIALIZED VIEW v AS SELECT id, cents FROM sales s {join}")
+    assert ["every pair" in notice for notice in notices] == [True] * warns

@@ -43,6 +43,8 @@ pub struct Maintainer<'a> {
     cheaper: Vec<Offer>,
     /// What the view has arranged for its joins, and later views may use.
     pub made: Vec<Offer>,
+    /// Whether a join tests pairs of rows that no key and no range has brought together.
+    pub meets_all_pairs: bool,
     ids: Ids,
     /// The working rows of the recursions that it is within, each after its number.
     working: Vec<(usize, ArrangementId)>,
@@ -56,6 +58,7 @@ impl<'a> Maintainer<'a> {
             accepted: BTreeSet::new(),
             cheaper: Vec::new(),
             made: Vec::new(),
+            meets_all_pairs: false,
             ids: Ids::apart(),
             working: Vec::new(),
         }

@@ -28,6 +28,9 @@ const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
 const MAX_COLUMNS: usize = 1_600;
 const ONLY_FOR_PRIMARY_KEYS: &str = "on_conflict is only for a table with a PRIMARY KEY";
 
+const ALL_PAIRS: &str = "a join of this view tests every pair of rows that its equalities allow, so its work and memory may \
+                         grow with the square of its tables. ASOF JOIN, or a range of a fixed width, would avoid that.";
+
 impl Catalog {
     /// The definition that `statement` asks for, with its name settled, and not yet planned.
     pub(super) fn draft(&self, name: Option<&WrittenName>, form: &Form, statement: &Alter) -> Result<Definition> {
@@ -255,6 +258,7 @@ impl Catalog {
             let layout = maintainer.view(bound, key.clone())?;
             let (accepted, wider) = (maintainer.accepted(), maintainer.wider_offers());
             view.offers = maintainer.made;
+            view.warnings = Vec::from_iter(maintainer.meets_all_pairs.then(|| ALL_PAIRS.to_owned()));
             Ok(((layout, accepted), wider))
         };
         let (lowered, wider) = lower(&mut self.plan, offers)?;

@@ -9,6 +9,7 @@ use repr::SqlType;
 
 use super::rows::Rows;
 use super::sharing::known_order;
+use super::threshold::inequality;
 use super::{Maintainer, constant};
 use crate::logical_plan::{Join, JoinKey, JoinKind, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, build};
@@ -183,7 +184,11 @@ impl Maintainer<'_> {
             {
                 near
             }
-            (keys, ..) => self.equijoin(left, right, keys, &carried)?,
+            (keys, ..) => {
+                let is_ordered = || rest.iter().any(|test| inequality(test, &left, &right).is_some());
+                self.meets_all_pairs |= is_many_to_many && (keys.is_empty() || is_ordered());
+                self.equijoin(left, right, keys, &carried)?
+            }
         };
         self.filter(pairs, &rest, needed)
     }

@@ -21,7 +21,7 @@ pub type Rows = Vec<Vec<String>>;
 pub struct Engine {
     pub catalog: Arc<Catalog>,
     cluster: LocalCluster,
-    session: Session,
+    pub session: Session,
     runtime: tokio::runtime::Runtime,
 }
 
@@ -122,7 +122,9 @@ impl Engine {
     fn run_one(&mut self, statement: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         match statement {
             Statement::Alter(alter) => {
-                if let Some(catalog) = self.catalog.alter(alter)?.catalog {
+                if let Some(catalog) =
+                    self.catalog.alter(&alter.within(self.session.zone(), self.session.path()))?.catalog
+                {
                     self.catalog = Arc::new(catalog);
                     self.cluster.set_plan(&self.catalog.plan());
                     self.tick(Vec::new());

@@ -99,12 +99,13 @@ fn views_follow_a_time_that_is_moved_by_months_through_the_ends_of_months() {
 #[test]
 fn views_follow_a_rows_own_allowance_through_the_ends_of_months_and_changes_of_clocks() {
     for zone in ["UTC", "Europe/Oslo"] {
-        let mut engine = Engine::new(&format!(
-            "SET TIME ZONE '{zone}'; CREATE TABLE e (sent TIMESTAMPTZ, allowed INTERVAL, due DATE);
+        let mut engine = Engine::new(
+            "CREATE TABLE e (sent TIMESTAMPTZ, allowed INTERVAL, due DATE);
              INSERT INTO e SELECT sent, allowed, sent::date
              FROM generate_series(TIMESTAMPTZ '2030-02-26', '2030-04-02', '11 hours') AS sent,
-                 unnest('{{0, 2 hours, 1 day, 1 mon, 1 mon 2 days -3 hours, -1 mon, NULL}}'::interval[]) AS allowed"
-        ));
+                 unnest('{0, 2 hours, 1 day, 1 mon, 1 mon 2 days -3 hours, -1 mon, NULL}'::interval[]) AS allowed",
+        );
+        engine.session.set_zone(sql::Zone::parse(zone).unwrap());
         let filters = [
             "sent < now() - allowed",
             "now() + allowed <= sent",
