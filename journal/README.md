@@ -320,6 +320,14 @@ latter, so some that are named here are not in the history.
 
 - [980](980-how-is-one-table-copied-while-the-others-go-on.md) How is one table copied while the others go on?
 - [981](981-what-becomes-of-views-when-the-upstream-migrates.md) What becomes of views when the upstream migrates?
+- [985](985-how-does-a-cancel-find-its-node.md) How does a request to cancel find its node?
+- [986](986-how-is-a-former-voters-log-erased.md) How is a former voter's log erased?
+- [987](987-what-differed-where-people-deploy.md) What differed where people deploy?
+
+**Independent checks of the beat and its companions**
+
+- [1010](1010-when-may-a-subquery-skip-its-pairs.md) When may a subquery skip its pairs?
+- [1020](1020-what-did-a-second-look-at-followed-migrations-find.md) What did a second look at followed migrations find?
 
 ## Bugs
 
