@@ -24,6 +24,10 @@ VIEWS = {
     "joined": "SELECT id, name FROM items LEFT JOIN kinds USING (kind)",
     "others": "SELECT kind FROM items EXCEPT ALL SELECT kind FROM kinds",
     "current": "SELECT id FROM items WHERE now() < until",
+    "reached": """WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT id FROM items JOIN r ON id / 2 = n)
+        SELECT n FROM r""",
+    "paths": """WITH RECURSIVE r (n, depth) AS (SELECT 1, 0 UNION ALL SELECT id, depth + 1 FROM items JOIN r ON id / 2 = n)
+        SELECT * FROM r""",
 }
 
 
