@@ -22,6 +22,7 @@ mod stage_summary;
 mod stage_task;
 mod verdict;
 
+pub(crate) use allowance::time_for;
 use allowance::{Account, Allowance};
 pub(crate) use entry::Entry;
 use members::Members;

@@ -404,7 +404,8 @@ impl Worker {
             return Ok(step == MergeStep::Moved);
         }
         let was_rebuilding = background.is_rebuilding();
-        let moved = background.step(self.tuning.clock, foreground.is_some(), &mut self.arrangements, links)?;
+        let costly = &mut self.backlogs.costly_here;
+        let moved = background.step(self.tuning.clock, foreground.is_some(), costly, &mut self.arrangements, links)?;
         if was_rebuilding && !background.is_rebuilding() {
             self.events.push_back(Event::Rebuilt);
         }
@@ -443,6 +444,8 @@ impl Worker {
                 let reopened = rounds.reopening.take().filter(|_| stage_summary.may_predate_reopening);
                 stage_summary.in_background.extend(reopened.iter().flat_map(Reopening::left));
                 rounds.in_background.clone_from(&stage_summary.in_background);
+                rounds.background.begin_tick(time, stage_summary.input_updates, arrangements);
+                self.backlogs.costly.clone_from(&stage_summary.costly);
                 let is_recovering = arrangements.active().any(|(_, shards)| shards.is_recovering());
                 rounds.time_share.begin_tick(stage_summary.input_updates, is_recovering);
                 view_states::enter_tick(round, &stage_summary, self.tuning.allowance_updates, arrangements);
@@ -511,6 +514,7 @@ impl Worker {
                     arrangements.active().filter_map(|(id, shards)| Some((id, shards.fault.clone()?.0))).collect();
                 self.shed.write(&mut stage_summary, time, arrangements);
                 stage_summary.in_background = rounds.background.views();
+                stage_summary.costly = self.backlogs.still_costly_here(arrangements);
                 stage_summary.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);
                 stage_summary.input_updates = entry.updates;
                 stage_summary.aliases = entry.aliases.clone();

@@ -32,6 +32,10 @@ const SLOW_ROW: Duration = Duration::from_millis(5);
 
 thread_local! {
     static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static ROW_TIME: Cell<Duration> = const { Cell::new(SLOW_ROW) };
+    /// The wall clock, and how long a worker waits for a core between any two looks at it.
+    static WALL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static CORE_WAIT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// The most text that the function [`weigh`] has been given at once.
     static MAX_WEIGHED_BYTES: Cell<usize> = const { Cell::new(0) };
 }
@@ -61,14 +65,14 @@ fn call(function: Arc<ScalarUDF>, arguments: Vec<Expression>, flow: &Flow) -> Ex
     Arc::new(ScalarFunctionExpr::try_new(function, arguments, flow.columns(), Arc::default()).unwrap())
 }
 
-/// Gives its argument, and takes [`SLOW_ROW`] for each one that is negative.
+/// Gives its argument, and takes [`ROW_TIME`] for each one that is negative.
 fn dawdle() -> Arc<ScalarUDF> {
     let function = |arguments: &[ColumnarValue]| {
         for &value in arguments[0].to_array(1)?.as_primitive::<Int64Type>().values() {
             if dataflow::is_overdue() {
                 return exec_err!("overdue");
             }
-            NOW.set(NOW.get() + SLOW_ROW * u32::from(value < 0));
+            NOW.set(NOW.get() + ROW_TIME.get() * u32::from(value < 0));
         }
         Ok(arguments[0].clone())
     };
@@ -98,7 +102,9 @@ impl Cluster {
     fn new(count: u32, plan: Plan, allowance_updates: usize) -> Cluster {
         let plan = Arc::new(plan);
         let workers = (0..).zip(LocalExchange::connect(&[count], 1 << 20)).map(|(me, exchange)| {
-            let mut worker = Worker::new(Tuning { allowance_updates, clock: || NOW.get(), ..Tuning::default() });
+            let wall_clock = || WALL.replace(WALL.get() + CORE_WAIT.get());
+            let mut worker =
+                Worker::new(Tuning { allowance_updates, clock: || NOW.get(), wall_clock, ..Tuning::default() });
             worker.enter(Routes::even(count), WorkerId(me), Box::new(exchange), Time::MIN, plan.clone());
             worker.rebuild(Time::MIN);
             worker
@@ -636,8 +642,17 @@ fn a_tick_does_nothing_for_the_views_that_want_none_of_its_rows_and_they_are_cur
     assert_eq!(steps[0], steps[1]);
 }
 
-/// Runs 10 s of ticks under a view that takes minutes for each, and says what then becomes of a read. Each tick adds 200 kB,
-/// and takes those of the last one away if it `churns`.
+/// Adds 200 kB of slow rows, and takes those of the last tick away if it `churns`.
+fn load(tick: i64, churns: bool) -> Vec<Input> {
+    let values = |tick: i64| {
+        integers((0..25_000).map(|n: i64| i64::MIN | (tick * 25_000 + n).wrapping_mul(0x1e37_79b9_7f4a_7c15)))
+    };
+    let mut inputs = rows(LEFT, values(tick), 1);
+    inputs.extend(rows(LEFT, values(tick - 1), -1).into_iter().filter(|_| churns && tick > 0));
+    inputs
+}
+
+/// Runs 10 s of ticks under a view that takes minutes for each, and says what then becomes of a read.
 fn fate_of_a_view_that_cannot_keep_up(churns: bool, may_slow_writes: bool) -> Option<String> {
     let mut plan = tables(DataType::Int64, DataType::Int64);
     let left = plan.get(LEFT).unwrap();
@@ -647,13 +662,8 @@ fn fate_of_a_view_that_cannot_keep_up(churns: bool, may_slow_writes: bool) -> Op
     plan.set_pace([].into(), BTreeSet::from_iter(may_slow_writes.then_some(slow)));
     let mut cluster = Cluster::new(1, plan, 500_000);
     cluster.catch_up();
-    let values = |tick: i64| {
-        integers((0..25_000).map(|n: i64| i64::MIN | (tick * 25_000 + n).wrapping_mul(0x1e37_79b9_7f4a_7c15)))
-    };
     for tick in 0..100 {
-        let mut inputs = rows(LEFT, values(tick), 1);
-        inputs.extend(rows(LEFT, values(tick - 1), -1).into_iter().filter(|_| churns && tick > 0));
-        cluster.tick(inputs);
+        cluster.tick(load(tick, churns));
         if let Some(why) = cluster.workers[0].reader(slow).unwrap().failure() {
             return Some(why.to_owned());
         }
@@ -667,4 +677,37 @@ fn a_view_that_cannot_keep_up_is_emptied_only_if_it_pins_retractions_and_may_not
     assert!(fate_of_a_view_that_cannot_keep_up(true, false).is_some_and(|why| why.starts_with(repr::FELL_BEHIND_MARK)));
     assert_eq!(fate_of_a_view_that_cannot_keep_up(false, false), None);
     assert_eq!(fate_of_a_view_that_cannot_keep_up(true, true), None);
+}
+
+#[test]
+fn a_cheap_view_that_lags_on_a_worker_with_no_time_to_spare_slows_the_writes_and_is_never_emptied() {
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let cheap = slow_view(&mut plan, 0);
+    let mut cluster = Cluster::new(1, plan, 500_000);
+    cluster.catch_up();
+    ROW_TIME.set(Duration::from_micros(2));
+    CORE_WAIT.set(Duration::from_secs(2));
+    for tick in 0..150 {
+        cluster.tick(load(tick, true));
+        assert_eq!(cluster.workers[0].reader(cheap).unwrap().failure(), None);
+    }
+    let lag = cluster.workers[0].lagging_views()[&cheap];
+    assert!(lag.may_slow_writes && lag.frontier.unwrap().0 + 5_000 < cluster.time.0, "{lag:?}");
+}
+
+#[test]
+fn a_view_that_is_costly_on_one_worker_slows_the_writes_on_none_and_nor_does_its_reader() {
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let slow = slow_view(&mut plan, 0);
+    let reader = plan.derive(plan.get(slow).unwrap(), 2, None).unwrap();
+    let mut cluster = Cluster::new(3, plan, 500_000);
+    cluster.catch_up();
+    cluster.tick(rows(LEFT, integers(-4_000..0), 1));
+    for _ in 0..100 {
+        cluster.step();
+    }
+    cluster.tick(Vec::new());
+    for lagging in cluster.workers.iter().map(Worker::lagging_views) {
+        assert!(!lagging[&slow].may_slow_writes && !lagging[&reader].may_slow_writes);
+    }
 }

@@ -31,6 +31,11 @@ const STAGE_TIME: Duration = Duration::from_millis(2);
 /// A recovering view has several ticks' changes to go through, so it starts with this many times the allowance.
 const RECOVERY_FACTOR: usize = 16;
 
+/// The time that counts as so many rows.
+pub(crate) fn time_for(updates: usize) -> Duration {
+    TIME_PER_UPDATE.saturating_mul(updates.try_into().unwrap_or(u32::MAX))
+}
+
 /// What a member's time is charged to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
@@ -90,7 +95,7 @@ impl Allowance {
     /// What one job or reducer may cost in all, as a number of rows read. `None` if its member must leave.
     pub(super) fn updates(&self, account: Account) -> Option<usize> {
         let Some(updates) = self.updates else { return Some(usize::MAX) };
-        let period = TIME_PER_UPDATE.saturating_mul(updates.try_into().unwrap_or(u32::MAX)).max(MIN_PERIOD);
+        let period = time_for(updates).max(MIN_PERIOD);
         let (updates, spent) = match account {
             Account::Recovering => (updates.saturating_mul(RECOVERY_FACTOR), self.spent_recovering),
             Account::Live | Account::Lagging => (updates, self.spent),
@@ -115,7 +120,7 @@ impl Allowance {
 
     /// What each member has taken beyond the time that the tick's input has earned it.
     pub fn excess(&self) -> impl Iterator<Item = (ArrangementId, Duration)> {
-        let earned = TIME_PER_UPDATE.saturating_mul(self.earned_updates.try_into().unwrap_or(u32::MAX));
+        let earned = time_for(self.earned_updates);
         self.spent_by_member.iter().filter_map(move |(id, spent)| Some((*id, spent.checked_sub(earned)?)))
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct StageSummary {
     pub might_fit: BTreeSet<ArrangementId>,
     /// A tick's first stage: the views whose background rounds some worker has not finished.
     pub in_background: BTreeSet<ArrangementId>,
+    /// A tick's first stage: the views that have cost some worker more to catch up than their input has earned them.
+    pub costly: BTreeSet<ArrangementId>,
     /// A tick's first stage: whether some worker began it before the last tick was reopened, if it was. That worker could
     /// not name the views that were then sent to the background.
     pub may_predate_reopening: bool,
@@ -94,6 +96,7 @@ impl StageSummary {
         merge_by(&mut self.faults, other.faults, Ord::min);
         self.might_fit.extend(other.might_fit);
         self.in_background.extend(other.in_background);
+        self.costly.extend(other.costly);
         self.may_predate_reopening |= other.may_predate_reopening;
         self.input_updates = self.input_updates.max(other.input_updates);
         self.underived.extend(other.underived);

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use repr::{ArrangementId, RoundId, Time};
 
+use super::view_states::earned_time;
 use crate::fault::Result;
 use crate::linear::Clock;
 use crate::round::{Links, Progress, Round};
@@ -47,6 +48,8 @@ pub(super) struct Background {
     slow_resume_at: u64,
     /// What long steps have taken of the tick that is open.
     long_steps_time: Duration,
+    /// The busiest worker's input, summed over this generation's ticks up to each time at which a round may begin or end.
+    input_updates: BTreeMap<Time, usize>,
 }
 
 struct Task {
@@ -59,6 +62,10 @@ struct Task {
     awaited: Vec<u64>,
     /// Whether it has taken a [`SLOW_STEP`].
     is_slow: bool,
+    /// What it has taken of this worker's time.
+    cpu: Duration,
+    /// What the input that it covers has earned it. `None` for a build, and for changes of an earlier generation.
+    earned: Option<Duration>,
 }
 
 impl Background {
@@ -92,8 +99,18 @@ impl Background {
     /// Schedules the rounds that a generation begins with.
     pub fn rebuild(&mut self, start: Time, tuning: Tuning, arrangements: &mut Arrangements) {
         self.start = start;
+        self.input_updates.insert(start, 0);
         self.schedule(start, &BTreeSet::new(), tuning, arrangements);
         self.tasks.iter_mut().for_each(|task| task.round.is_rebuild = true);
+    }
+
+    /// Counts the input of the tick at `time`.
+    pub fn begin_tick(&mut self, time: Time, input_updates: usize, arrangements: &Arrangements) {
+        let (previous, sum) = self.input_updates.pop_last().unwrap_or_default();
+        let frontiers = arrangements.outside_the_tick().filter_map(|(_, shards)| shards.frontier());
+        let needed = BTreeSet::from_iter(frontiers.chain(self.tasks.iter().map(|task| task.round.members.upper)));
+        self.input_updates.retain(|time, _| needed.contains(time));
+        self.input_updates.extend([(previous, sum), (time, sum.saturating_add(input_updates))]);
     }
 
     /// Schedules a round to `now` for each waiting view whose inputs get there, unless some worker is still `busy` with
@@ -125,13 +142,26 @@ impl Background {
             };
             let awaited = inputs.iter().filter_map(|input| scheduled.get(input)).map(|(round, _)| *round).collect();
             let since = shards.needs_history_from().unwrap_or(upper);
+            let is_catching_up = shards.complete_through() == Some(since) && since < upper;
+            let sums = self.input_updates.get(&since).zip(self.input_updates.get(&upper)).filter(|_| is_catching_up);
+            let earned =
+                sums.map(|(before, after)| earned_time(after.saturating_sub(*before), tuning.allowance_updates));
             let number = self.scheduled;
             self.scheduled += 1;
             scheduled.insert(view, (number, upper));
             arrangements[view].view_state = ViewState::Background { since };
             let mut round = Round::new(RoundId::Background { number, pass: 0 }, upper, tuning);
             round.members.add(view, arrangements);
-            self.tasks.push(Task { number, began: now, view, round, awaited, is_slow: false });
+            self.tasks.push(Task {
+                number,
+                began: now,
+                view,
+                round,
+                awaited,
+                is_slow: false,
+                cpu: Duration::ZERO,
+                earned,
+            });
         }
     }
 
@@ -149,11 +179,13 @@ impl Background {
         self.slow_resume_at = (self.ticks + 2).next_multiple_of(RESUMING_TICKS);
     }
 
-    /// Does a step of the next round that can move, if there is one, and gives its view.
+    /// Does a step of the next round that can move, if there is one, and gives its view. A view is `costly` from when a round
+    /// has taken more than it has earned, until one ends that has not.
     pub fn step(
         &mut self,
         clock: Clock,
         is_tick_open: bool,
+        costly: &mut BTreeSet<ArrangementId>,
         arrangements: &mut Arrangements,
         links: &mut Links,
     ) -> Result<Option<ArrangementId>> {
@@ -162,19 +194,29 @@ impl Background {
         let has_time = !is_tick_open || self.long_steps_time < MAX_LONG_STEPS_TIME;
         let turn = self.turn.min(self.tasks.len());
         for position in (turn..self.tasks.len()).chain(0..turn) {
-            let Task { view, ref mut round, ref awaited, ref mut is_slow, .. } = self.tasks[position];
+            let Task { view, ref mut round, ref awaited, ref mut is_slow, ref mut cpu, earned, .. } =
+                self.tasks[position];
             if !awaited.is_empty() {
                 continue;
             }
             let may_compute =
                 has_time && position < first_held_back && (!*is_slow || self.slow_resume_at <= self.ticks);
-            let began = (may_compute && round.has_jobs()).then(clock);
+            let (computes, began) = (may_compute && round.has_jobs(), clock());
             let progress = round.step(may_compute, arrangements, links)?;
-            let took = began.map_or(Duration::ZERO, |began| clock().saturating_sub(began));
-            if is_tick_open && took > LONG_STEP {
+            let took = clock().saturating_sub(began);
+            // Waiting for other workers is no fault of the view's.
+            if !matches!(progress, Progress::Blocked) {
+                *cpu += took;
+            }
+            if earned.is_some_and(|earned| *cpu > earned) {
+                costly.insert(view);
+            } else if earned.is_some() && matches!(progress, Progress::Done(_)) {
+                costly.remove(&view);
+            }
+            if computes && is_tick_open && took > LONG_STEP {
                 self.long_steps_time += took;
             }
-            if took > SLOW_STEP {
+            if computes && took > SLOW_STEP {
                 *is_slow = true;
                 self.hold_back_slow_rounds();
             }

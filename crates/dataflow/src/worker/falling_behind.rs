@@ -1,4 +1,7 @@
-//! Lets a view that can't keep up fall behind alone, within a bound on the history that it pins.
+//! Lets a costly view fall behind alone, within a bound on the history that it pins.
+//!
+//! A view is costly if it takes more CPU time to catch up than a tick allows it for the same input. Any other lags only because
+//! the workers are short of time, and would never return while writers take all that there is. So it slows the writes.
 //!
 //! A view that lags needs its inputs' changes since its frontier. Rows that were only added cost nothing to keep, and it may
 //! then lag by any time. Retractions can't be compacted away, so once they pass the bound the view is emptied like any that has
@@ -6,14 +9,14 @@
 //!
 //! No view is emptied that is gaining on its inputs, that is in its first build, or that may slow the writes instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use repr::{ArrangementId, FELL_BEHIND_MARK, Time};
 
 use super::Worker;
 use super::image::freeable_bytes;
 use crate::fault::Fault;
-use crate::shards::{Shards, ViewState};
+use crate::shards::{Arrangements, Shards, ViewState};
 
 /// Every arrangement keeps some seconds of history anyway.
 const MIN_ROUND_MS: u64 = 5_000;
@@ -25,13 +28,27 @@ const MIN_PINNED_FACTOR: usize = 32;
 pub struct Lag {
     /// `None` while it is being built.
     pub frontier: Option<Time>,
-    /// Whether writes are to be slowed if it can't keep up: its owner has asked for that, or it kept pace until a failure.
+    /// Whether writes are to be slowed if it can't keep up: it is not costly, its owner has asked for that, or it kept pace until a failure.
     pub may_slow_writes: bool,
 }
 
-/// For each background round, by its view and its beginning: what had been added to all that the view reads when it was first seen.
 #[derive(Default)]
-pub(super) struct Backlogs(BTreeMap<(ArrangementId, Time), u64>);
+pub(super) struct Backlogs {
+    /// For each background round, by its view and its beginning: what had been added to all that the view reads when it was first seen.
+    first_bytes: BTreeMap<(ArrangementId, Time), u64>,
+    /// The views that this worker finds costly.
+    pub costly_here: BTreeSet<ArrangementId>,
+    /// Those that any worker did, as of the last tick.
+    pub costly: BTreeSet<ArrangementId>,
+}
+
+impl Backlogs {
+    /// Forgets the views that are back in the tick, paused or dropped.
+    pub fn still_costly_here(&mut self, arrangements: &Arrangements) -> BTreeSet<ArrangementId> {
+        self.costly_here.retain(|id| arrangements.get(*id).is_some_and(Shards::is_outside_the_tick));
+        self.costly_here.clone()
+    }
+}
 
 impl Worker {
     /// The arrangements that are outside the tick, and have neither failed nor been paused.
@@ -39,21 +56,28 @@ impl Worker {
         let failures = self.arrangements.failures();
         let lag = |id, view: &Shards| Lag {
             frontier: view.complete_through(),
-            may_slow_writes: self.plan.may_slow_writes(id) || view.is_recovering(),
+            may_slow_writes: self.may_slow_writes(id, view),
         };
         let lagging = self.arrangements.outside_the_tick().filter(|(id, _)| !failures.contains_key(id));
         lagging.map(|(id, view)| (id, lag(id, view))).collect()
     }
 
+    /// One that reads a costly view has to wait for that, and so falls behind with it.
+    fn may_slow_writes(&self, id: ArrangementId, view: &Shards) -> bool {
+        let costly = &self.backlogs.costly;
+        let is_ordinary = || costly.is_empty() || !self.plan.upstream(id).iter().any(|id| costly.contains(id));
+        self.plan.may_slow_writes(id) || view.is_recovering() || is_ordinary()
+    }
+
     /// Gives a fault to the first view whose round has pinned too much by the committed `time`.
     pub(super) fn bound_backlogs(&mut self, time: Time) {
-        let known = std::mem::take(&mut self.backlogs.0);
+        let known = std::mem::take(&mut self.backlogs.first_bytes);
         let Some(rounds) = &self.rounds else { return };
         let mut max_bytes = None;
         for (id, began, upper) in rounds.background.spans() {
             let is_judged = |view: &&Shards| {
                 let is_first_build = view.complete_through().is_none() && view.failure.is_none();
-                !is_first_build && !view.is_recovering() && view.fault.is_none() && !self.plan.may_slow_writes(id)
+                !is_first_build && view.fault.is_none() && !self.may_slow_writes(id, view)
             };
             let view = self.arrangements.get(id).filter(is_judged);
             let Some(ViewState::Background { since }) = view.map(|view| view.view_state) else { continue };
@@ -61,7 +85,7 @@ impl Worker {
             let upstream = || upstream.iter().filter_map(|id| self.arrangements.get(*id));
             let appended_bytes = upstream().map(|shards| shards.appended_bytes).sum();
             let first_bytes = known.get(&(id, began)).copied().unwrap_or(appended_bytes);
-            self.backlogs.0.insert((id, began), first_bytes);
+            self.backlogs.first_bytes.insert((id, began), first_bytes);
             let lasted_ms = time.0.saturating_sub(began.0);
             if lasted_ms <= MIN_ROUND_MS.max(upper.0.saturating_sub(since.0)) {
                 continue;

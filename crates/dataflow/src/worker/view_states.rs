@@ -5,10 +5,11 @@
 //! again. Every decision here is a function of the plan and of stage summaries, so all workers make the same.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use repr::Time;
 
-use crate::round::{Round, StageSummary};
+use crate::round::{Round, StageSummary, time_for};
 use crate::shards::{Arrangements, ViewState};
 
 /// Beyond its base allowance, a view may read this many rows for each update that the busiest worker admitted.
@@ -21,6 +22,11 @@ const MAX_RETRY_DOUBLINGS: u32 = 6;
 pub(super) fn allow(tick: &mut Round, input_updates: usize, base_allowance: usize) {
     tick.allowance.earned_updates = input_updates.saturating_mul(ALLOWANCE_PER_INPUT);
     tick.allowance.limit(Some(tick.allowance.earned_updates.saturating_add(base_allowance)));
+}
+
+/// What a view may take to catch up with so much input, and still be an ordinary one. It is what a tick allows it.
+pub(super) fn earned_time(input_updates: usize, base_allowance: usize) -> Duration {
+    time_for(input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance))
 }
 
 /// Gives a tick its views, once its first stage has brought `stage_summary`.

@@ -120,7 +120,7 @@ fn views_are_right_at_every_time_that_is_left_when_snapshots_lack_the_history_th
 #[test]
 fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
     let mut seen = Seen::default();
-    for seed in seeds(42) {
+    for seed in seeds(32) {
         println!("seed {seed}");
         let is_set = |bit: u32| seed >> bit & 1 == 1;
         let tuning = Tuning {
@@ -131,9 +131,11 @@ fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
         };
         let tuning = if is_set(1) { feverish(tuning) } else { tuning };
         let weather = Weather { failures: is_set(2), absences: is_set(2) && is_set(3), new_views: is_set(4), tuning };
-        let views = [KEY_KEEPING_VIEWS, VIEWS, VIEWS, VIEWS, VIEWS, SLICED_VIEWS, SLICED_VIEWS][seed as usize % 7];
-        for is_tight in [false, true] {
-            Simulation::run_with_shortages(seed, weather, is_tight, views, &mut seen);
+        let views = if seed % 5 == 0 { KEY_KEEPING_VIEWS } else { VIEWS };
+        for views in [views].into_iter().chain((seed % 3 == 1).then_some(SLICED_VIEWS)) {
+            for is_tight in [false, true] {
+                Simulation::run_with_shortages(seed, weather, is_tight, views, &mut seen);
+            }
         }
     }
     println!("{seen:?}");
