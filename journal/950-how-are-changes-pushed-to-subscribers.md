@@ -70,7 +70,7 @@ Each subscriber has its own connection, and so its own write in each tick, and i
 ## The cost
 
 - One subscriber makes every node take part in every round, where a poll for one key went to one owner.
-- All views' subscribers share a round. So its work is bounded: 4 million updates a worker, and 250 ms for all filters. Slow filters can delay everyone by that much.
+- All views' subscribers share a round. So its work is bounded: 4 million updates a worker, and 250 ms for all filters. Slow filters can delay everyone by that much ([and at first by far more](1005-can-one-subscriber-delay-all-others.md)).
 - Every node keeps every interest, within a sixteenth of its memory. Those beyond that are fetched in each round.
 
 ## How it is tested

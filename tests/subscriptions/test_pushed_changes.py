@@ -2,6 +2,8 @@
 
 import contextlib
 import hashlib
+import os
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -61,3 +63,38 @@ def test_over_two_hops_each_subscriber_hears_its_rows_beside_one_that_stalls_and
         for subscriber, keeps in sorted(subscribers, key=lambda it: it[1] is filters["true"]):
             expected = {time: {row: 1 for row in rows if keeps(*row)} for time, rows in written.items()}
             assert heard(subscriber, max(written)) == {time: rows for time, rows in expected.items() if rows}
+
+
+@pytest.mark.slow
+def test_a_crowd_with_long_lists_hears_its_rows_through_an_alter_and_its_node_stays_a_member(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--memory", "8GiB"]).wait_settled()
+    # It then has two threads for the network, which a few long polls would fill.
+    cluster[2].prefix = ("taskset", "--cpu-list", ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:])))
+    node = cluster.restart_all().wait_settled()[0]
+    node.sql("CREATE TABLE t (id INT, g INT) WITH (retain = '10 minutes')")
+    filters = {
+        "id IN ({})": lambda is_listed, g: is_listed,
+        "id IN ({}) AND g % 2 = 0": lambda is_listed, g: is_listed and g % 2 == 0,
+        "id NOT IN ({})": lambda is_listed, g: not is_listed,
+    }
+    crowd = [(range(first, 150_000, 3), *each) for first in range(3) for each in filters.items()]
+
+    def subscribe(each):
+        subscriber = Subscriber(cluster[2], "SELECT id, g FROM t WHERE " + each[1].format(",".join(map(str, each[0]))))
+        subscriber.next()
+        return subscriber
+
+    generation, written = node.status()["generation"], {}
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(crowd)) as pool, Producer(node, "t") as producer:
+        subscribers = [stack.enter_context(subscriber) for subscriber in pool.map(subscribe, crowd)]
+        for seq in range(1, 7):
+            if seq == 4:
+                node.sql("ALTER TABLE t ADD note TEXT")
+            rows = [(id, seq) for id in range(149_990 - seq, 150_010)]
+            written[producer.write(seq, dict(zip(("id", "g"), zip(*rows))))["time"]] = rows
+        for subscriber, (listed, _, keeps) in zip(subscribers, crowd):
+            expected = {
+                time: {row: 1 for row in rows if keeps(row[0] in listed, row[1])} for time, rows in written.items()
+            }
+            assert heard(subscriber, max(written)) == {time: rows for time, rows in expected.items() if rows}
+    assert node.status()["generation"] == generation

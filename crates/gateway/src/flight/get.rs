@@ -17,6 +17,7 @@ use session::access::Caller;
 use session::replaced::{self, READ_ATTEMPTS};
 use session::subscription::{self, Subscription};
 use session::{Frontend, timed_out};
+use sql::budget::Budget;
 use sql::{
     Catalog, Prepared, ReadOrigin, Result, ResumePoint, RowStream, Source, SqlState, Statement, SubscribeOptions,
 };
@@ -25,6 +26,9 @@ use tokio::sync::mpsc;
 use super::flight_sql::types;
 use super::ipc::Encoder;
 use super::{from_json, invalid};
+
+/// A subscription's rows are charged where they are read, so a subscriber that has begun is refused no memory here.
+const UNCHARGED_BYTES: usize = isize::MAX as usize / 4;
 
 /// A misspelt time must not pass for none.
 #[derive(Deserialize)]
@@ -222,11 +226,14 @@ fn subscription(
             origin,
             contact,
         };
-        let Subscription { schema, origin, mut changes, .. } = request.subscribe().await?;
+        // A long query is compiled and encoded again as it begins, fetches or meets an `ALTER`. That must give way, as on the
+        // Postgres port, or a few such subscribers would silence the node.
+        let Subscription { schema, origin, mut changes, .. } = Budget::default().govern(request.subscribe()).await?;
+        let budget = Budget::default().prepaid(UNCHARGED_BYTES);
         let metadata = [("origin".to_owned(), origin.to_string())].into();
         let (mut encoder, schema) = Encoder::new(&schema.as_ref().clone().with_metadata(metadata));
         yield schema;
-        while let Some(change) = changes.next().await.transpose()? {
+        while let Some(change) = budget.clone().govern(changes.next()).await.transpose()? {
             let time = change.time;
             let metadata = |last| match change.complete && last {
                 true => format!(r#"{{"time": {}, "complete": true, "token": "{}"}}"#, time.0, origin.token(time)),

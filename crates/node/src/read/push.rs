@@ -59,6 +59,9 @@ const MESSAGE_SHARE: u64 = 256;
 const INTERESTS_SHARE: u64 = 16;
 /// and the rows that wait for a node's subscribers one in this many.
 const QUEUES_SHARE: u64 = 32;
+/// Every owner decodes a filter within a round, and one of this length takes a few milliseconds. A longer one, which is nearly
+/// always a list, is left to the subscriber's node (journal 1005).
+const MAX_FILTER_BYTES: usize = 16 << 10;
 
 pub(super) struct Push {
     feeds: feeds::Feeds,
@@ -74,7 +77,7 @@ struct Interest {
     /// Where its rows are, unless a key is hot.
     key_hashes: HashRanges,
     needles: Option<Needles>,
-    /// An encoded scan, if its filter says more than the needles do.
+    /// An encoded scan, if its filter says more than the needles do, and is short.
     filter: Option<Bytes>,
 }
 
@@ -113,11 +116,14 @@ struct Message {
 }
 
 impl Interest {
-    fn of(scan: &Scan, key_hashes: HashRanges) -> Result<Self> {
+    /// Also says whether `scan`'s filter has next to nothing left to do on what comes.
+    fn of(scan: &Scan, key_hashes: HashRanges) -> Result<(Self, bool)> {
         let needles = Needles::of(scan);
         let is_sifted = scan.keeps_every_row() || needles.is_some() && scan.keeps_just_its_values();
-        let filter = if is_sifted { None } else { Some(scan.encode()?.into()) };
-        Ok(Self { arrangement: scan.arrangement(), columns: scan.columns().to_vec(), key_hashes, needles, filter })
+        let filter = if is_sifted { None } else { Some(Bytes::from(scan.encode()?)) };
+        let filter = filter.filter(|bytes| bytes.len() <= MAX_FILTER_BYTES);
+        let (arrangement, columns) = (scan.arrangement(), scan.columns().to_vec());
+        Ok((Self { arrangement, columns, key_hashes, needles, filter }, is_sifted))
     }
 
     fn digest(&self) -> Result<Digest> {

@@ -318,12 +318,12 @@ impl Follower {
         };
         let schema = &plan.arrangement(scan.arrangement()).ok_or_else(|| dropped(&scan.relation().name))?.schema;
         let key_hashes = Some(homes(schema, scan)?).filter(|homes| homes.ranges().len() <= MAX_ROUTED_KEYS);
-        let interest = Arc::new(Interest::of(scan, key_hashes.unwrap_or_else(HashRanges::all))?);
-        let digest = interest.digest()?;
+        let (interest, is_sifted) = Interest::of(scan, key_hashes.unwrap_or_else(HashRanges::all))?;
+        let (digest, interest) = (interest.digest()?, Arc::new(interest));
         Ok(Self {
             serving: serving.clone(),
             types: scan.columns().iter().map(|column| schema.columns()[*column].data_type.clone()).collect(),
-            is_quick: interest.filter.is_none() && scan.computes_no_column(),
+            is_quick: is_sifted && scan.computes_no_column(),
             place: serving.push.feeds.join(&interest, digest, position, committed),
             interest,
             digest,

@@ -27,7 +27,7 @@ use crate::read::sieve::Sieve;
 /// A round passes through at most so many of each worker's updates, which takes some tens of milliseconds. That is more than
 /// a full tick has.
 const MAX_UPDATES_A_WORKER: u64 = 4 << 20;
-/// The time for one interest's filter in a round, and for all together.
+/// The time for one interest's filter in a round, and for all together, which includes decoding the new ones.
 const MAX_FILTER_TIME: Duration = Duration::from_millis(50);
 const MAX_FILTERS_TIME: Duration = Duration::from_millis(250);
 /// To read one range of key hashes costs about as much as to pass through so many updates.
@@ -59,6 +59,7 @@ struct Entry {
     feeds: Vec<(usize, FeedId)>,
     /// `None` if it is always left out: there was no room for it, or it can't be understood.
     interest: Option<Interest>,
+    /// Until a round has had the time to decode it, every row passes.
     filter: Option<Scan>,
     size_bytes: usize,
 }
@@ -69,6 +70,8 @@ struct Index {
     /// The entries that may want any row, and those that are always left out.
     unsifted: Vec<u64>,
     unserved: Vec<u64>,
+    /// Those whose filters are yet to be decoded.
+    undecoded: Vec<u64>,
     /// In ascending order.
     columns: Vec<usize>,
     key_hashes: HashRanges,
@@ -80,6 +83,17 @@ struct Allowance {
     filter_time: Duration,
     /// For one interest's rows.
     share_bytes: usize,
+}
+
+impl Allowance {
+    /// Runs a client's expressions for at most `limit`, unless the round has no time left. They don't take turns with the node's
+    /// long statements, behind which every node's subscribers would wait.
+    fn spend<T>(&mut self, limit: Duration, work: impl FnOnce() -> T) -> Option<T> {
+        let (began, budget) = (Instant::now(), Budget::default().prepaid(0).for_at_most(limit));
+        let outcome = (!self.filter_time.is_zero()).then(|| budget.run(work));
+        self.filter_time = self.filter_time.saturating_sub(began.elapsed());
+        outcome
+    }
 }
 
 /// One entry's rows so far.
@@ -148,7 +162,7 @@ impl Standing {
         reach: &Reach,
         share_bytes: usize,
     ) -> Vec<Bytes> {
-        let has_changed = self.groups.values().any(|group| group.index.is_none());
+        let has_changed = self.groups.values().any(|it| it.index.as_ref().is_none_or(|it| !it.undecoded.is_empty()));
         let mut room_bytes = if has_changed { self.max_bytes.saturating_sub(self.size_bytes()) } else { 0 };
         let workers = readers.values().flatten().next().map_or(0, Vec::len);
         let updates = workers * host::scaled(MAX_UPDATES_A_WORKER) as usize;
@@ -161,7 +175,8 @@ impl Standing {
             let read = Read::changes(after, reach.through(arrangement));
             let selected = readers[&arrangement].as_ref().and_then(|readers| {
                 let width = readers.first().map_or(usize::MAX, |(reader, _)| reader.schema().columns().len());
-                group.prepare(catalog, width, &mut room_bytes);
+                group.prepare(width);
+                group.decode_filters(catalog, &mut room_bytes, &mut allowance);
                 unless_unreadable(|| group.select(readers, read, &mut allowance)).ok().flatten()
             });
             let all = || (0..group.entries.len() as u64).map(|number| (number, Selected::left_out())).collect();
@@ -203,7 +218,7 @@ impl Group {
     }
 
     /// Makes the index, if interests have come or gone. The arrangement has `width` columns.
-    fn prepare(&mut self, catalog: &Catalog, width: usize, room_bytes: &mut usize) {
+    fn prepare(&mut self, width: usize) {
         if self.index.is_some() {
             return;
         }
@@ -214,15 +229,16 @@ impl Group {
             is_alike
         });
         let (mut needles, mut key_hashes, mut columns) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let (mut unsifted, mut unserved) = (Vec::new(), Vec::new());
+        let (mut unsifted, mut unserved, mut undecoded) = (Vec::new(), Vec::new(), Vec::new());
         for (number, entry) in (0..).zip(&mut self.entries) {
-            if entry.understand(catalog, width, room_bytes).is_none() {
+            if !entry.interest.as_ref().is_some_and(|interest| interest.fits(width)) {
                 (entry.interest, entry.filter, entry.size_bytes) = (None, None, 0);
             }
             let Some(interest) = &entry.interest else {
                 unserved.push(number);
                 continue;
             };
+            undecoded.extend((interest.filter.is_some() && entry.filter.is_none()).then_some(number));
             match &interest.needles {
                 Some(own) => needles.push((number, own.clone())),
                 None => unsifted.push(number),
@@ -234,7 +250,18 @@ impl Group {
         sieve.extend(needles);
         columns.extend(sieve.columns());
         let (columns, key_hashes) = (Vec::from_iter(columns), HashRanges::from_iter(key_hashes));
-        self.index = Some(Index { sieve, unsifted, unserved, columns, key_hashes });
+        self.index = Some(Index { sieve, unsifted, unserved, undecoded, columns, key_hashes });
+    }
+
+    /// As many as the round has time for. An entry whose filter is of no use is left out whenever it has rows.
+    fn decode_filters(&mut self, catalog: &Catalog, room_bytes: &mut usize, allowance: &mut Allowance) {
+        let undecoded = &mut self.index.as_mut().expect("it has been prepared").undecoded;
+        while let Some(number) = undecoded.pop_if(|_| !allowance.filter_time.is_zero()) {
+            let entry = &mut self.entries[number as usize];
+            if entry.decode_filter(catalog, room_bytes, allowance).is_none() {
+                entry.interest = None;
+            }
+        }
     }
 
     /// The rows of the entries that have any, by their numbers. `None` if all are left out.
@@ -301,20 +328,26 @@ impl Group {
     }
 }
 
+impl Interest {
+    /// Whether it can be of an arrangement of `width` columns.
+    fn fits(&self, width: usize) -> bool {
+        let sifted = self.needles.as_ref().map(|needles| needles.columns());
+        let columns = self.columns.iter().chain(sifted.into_iter().flatten());
+        columns.max().is_none_or(|column| *column < width) && sifted.is_none_or(|it| !it.is_empty())
+    }
+}
+
 impl Entry {
-    /// Checks its interest against an arrangement of `width` columns, and decodes its filter if that is yet to be done.
-    fn understand(&mut self, catalog: &Catalog, width: usize, room_bytes: &mut usize) -> Option<()> {
+    /// It is tried once, and so gets a whole round's time, however little is left of this one's.
+    fn decode_filter(&mut self, catalog: &Catalog, room_bytes: &mut usize, allowance: &mut Allowance) -> Option<()> {
         let interest = self.interest.as_ref()?;
-        let sifted = interest.needles.as_ref().map(|needles| needles.columns());
-        let columns = interest.columns.iter().chain(sifted.into_iter().flatten());
-        (columns.max().is_none_or(|column| *column < width) && sifted.is_none_or(|it| !it.is_empty())).then_some(())?;
-        if let (Some(bytes), None) = (&interest.filter, &self.filter) {
-            let (scan, size_bytes) = budget::measured(|| Budget::default().run(|| Scan::decode(catalog, bytes)));
-            let fits = |scan: &Scan| scan.arrangement() == interest.arrangement && scan.columns() == interest.columns;
-            self.filter = Some(scan.ok().filter(fits)?);
-            *room_bytes = room_bytes.checked_sub(size_bytes)?;
-            self.size_bytes += size_bytes;
-        }
+        let bytes = interest.filter.as_ref()?;
+        let (scan, size_bytes) =
+            budget::measured(|| allowance.spend(MAX_FILTERS_TIME, || Scan::decode(catalog, bytes)));
+        let fits = |scan: &Scan| scan.arrangement() == interest.arrangement && scan.columns() == interest.columns;
+        let scan = scan?.ok().filter(fits)?;
+        *room_bytes = room_bytes.checked_sub(size_bytes)?;
+        (self.filter, self.size_bytes) = (Some(scan), self.size_bytes + size_bytes);
         Some(())
     }
 }
@@ -357,12 +390,64 @@ impl Selected {
             };
             let time_left = MAX_FILTER_TIME.checked_sub(self.filter_time)?.min(allowance.filter_time);
             let began = Instant::now();
-            let passes =
-                (!time_left.is_zero()).then(|| Budget::default().for_at_most(time_left).run(|| scan.passes(&inputs)));
+            let passes = allowance.spend(time_left, || scan.passes(&inputs));
             self.filter_time += began.elapsed();
-            allowance.filter_time = allowance.filter_time.saturating_sub(began.elapsed());
             passes?.ok()?.set_indices().try_for_each(|position| put(rows[position]))?;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sql::{Session, Statement};
+
+    use super::*;
+
+    fn catalog() -> Arc<Catalog> {
+        let Statement::Alter(create) = sql::parse("CREATE TABLE t (a BIGINT, b BIGINT)").unwrap().remove(0) else {
+            panic!()
+        };
+        Arc::new(Catalog::default().alter(&create).unwrap().catalog.unwrap())
+    }
+
+    fn interest(catalog: &Arc<Catalog>, condition: &str) -> (Interest, bool) {
+        let text = format!("SELECT * FROM t WHERE {condition}");
+        let Statement::Query(query) = sql::parse(&text).unwrap().remove(0) else { panic!() };
+        let statement = sql::Subscribe { query: query.query, after: None, options: Default::default() };
+        let plan = Session::default().prepare(catalog, &Statement::Subscribe(statement), &[]).unwrap();
+        Interest::of(&plan.subscription(&[]).unwrap(), HashRanges::all()).unwrap()
+    }
+
+    #[test]
+    fn owners_get_a_long_list_only_as_needles_and_it_is_not_taken_for_quick() {
+        let (catalog, list) = (catalog(), Vec::from_iter((0..20_000).map(|it| it.to_string())).join(","));
+        let parts = |condition: &str| {
+            let (interest, is_sifted) = interest(&catalog, condition);
+            (interest.needles.is_some(), interest.filter.is_some(), is_sifted)
+        };
+        assert_eq!(parts(&format!("a IN ({list})")), (true, false, false));
+        assert_eq!(parts(&format!("a NOT IN ({list})")), (false, false, false));
+        assert_eq!(parts("a IN (1, 2)"), (true, false, true));
+        assert_eq!(parts("a IN (1, 2) AND b % 2 = 0"), (true, true, false));
+    }
+
+    #[test]
+    fn a_round_decodes_new_filters_only_while_it_has_time_and_later_rounds_do_the_rest() {
+        let catalog = catalog();
+        let entry = |number| {
+            let (interest, _) = interest(&catalog, &format!("a > {number}"));
+            let digest = interest.digest().unwrap();
+            Entry { digest, feeds: vec![(0, number)], interest: Some(interest), filter: None, size_bytes: 0 }
+        };
+        let mut group = Group { entries: (0..3).map(entry).collect(), index: None };
+        let mut decoded_after = |filter_time| {
+            group.prepare(2);
+            let (mut room_bytes, mut allowance) = (usize::MAX, Allowance { updates: 0, filter_time, share_bytes: 0 });
+            group.decode_filters(&catalog, &mut room_bytes, &mut allowance);
+            // On a busy machine one may take too long, and be given up.
+            group.entries.iter().filter(|entry| entry.filter.is_some() || entry.interest.is_none()).count()
+        };
+        assert_eq!([Duration::ZERO, Duration::from_nanos(1), Duration::MAX].map(&mut decoded_after), [0, 1, 3]);
     }
 }
