@@ -81,6 +81,21 @@ def test_paths_that_explode_empty_their_view_and_no_node_passes_its_limit(start_
 
 
 @pytest.mark.slow
+def test_a_level_that_does_not_fit_in_memory_passes_through_the_disk(start_cluster):
+    cluster, leaves = start_cluster(nodes=2, workers=1, flags=["--memory", "512MiB"]), 600_000
+    node = cluster[0]
+    node.sql("CREATE TABLE boxes (id INT PRIMARY KEY, parent INT, label TEXT)")
+    node.sql(f"INSERT INTO boxes SELECT n, n / 1000, md5(n::text) || md5(n || 'b') FROM generate_series(1, {leaves}) n")
+    path = " || ".join(f"md5(label || {n})" for n in range(16))
+    node.sql(f"""CREATE MATERIALIZED VIEW v AS WITH RECURSIVE r (box, path) AS (
+        SELECT 0, '' UNION SELECT id, {path} FROM r JOIN boxes ON parent = box) SELECT * FROM r""")
+    assert outcome(node, "SELECT count(*), sum(length(path)) FROM v") == [(leaves + 1, leaves * 512)]
+    node.sql("DELETE FROM boxes WHERE id = 5")
+    assert outcome(node, "SELECT count(*) FROM v") == [(leaves + 1 - 1001,)]
+    assert max(node.peak_memory_bytes() for node in cluster.nodes) < 512 * MIB
+
+
+@pytest.mark.slow
 def test_a_recursion_beside_a_hot_key_outlasts_failures_a_join_a_rewrite_and_a_backup(start_cluster, tmp_path):
     cluster, chance = start_cluster("old"), random.Random(0)
     node, lanes = cluster[0], [(7, 3000 + n % 50) for n in range(50)]

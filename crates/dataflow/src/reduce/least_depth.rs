@@ -230,6 +230,7 @@ impl Levels {
             }
             batches.push(sorted.finish(meter).await?);
         }
+        let stays_in_memory = !self.should_spill(&batches);
         let candidates = stored.plus(Snapshot::of(&schema, self.made[&candidates_part(&self.recursion)].batches()));
         let read = Read::history(span.lower.unwrap_or(span.floor), span.upper);
         let histories = for_each_key(&Snapshot::of(&schema, batches), Read::all(), move |keys, count| {
@@ -246,10 +247,13 @@ impl Levels {
             for whole in if let Some(portion) = portion { keys.push(portion)? } else { keys.finish()? } {
                 let mut changes = self.decide(&whole.into_groups(key_columns)?, depth, span, &mut turned.errors)?;
                 working.push(changes.clone(), meter).await?;
-                working.finish_keys(meter)?;
                 if self.recursion.is_distinct() {
                     changes.columns.pop();
                     rows.push(changes, meter).await?;
+                }
+                // That saves a merge, but an output spills only what it has to merge.
+                if stays_in_memory {
+                    working.finish_keys(meter)?;
                     rows.finish_keys(meter)?;
                 }
             }
@@ -259,6 +263,16 @@ impl Levels {
         self.keep(Part::ROWS, &rows, meter).await;
         turned.batches.insert(WORKING, working.finish(meter).await?);
         Ok(turned)
+    }
+
+    /// Whether what comes of a `level` goes to disk, since no pass can cut it. Not once the spines have all the disk that
+    /// the view may take: one that explodes then fills memory, and is emptied.
+    fn should_spill(&self, level: &[Batch]) -> bool {
+        let bytes = |batches: &[Batch]| batches.iter().map(Batch::size_bytes).sum::<usize>();
+        self.room.spillway.as_ref().is_some_and(|spillway| {
+            bytes(level) > spillway.max_resident_bytes
+                && self.made.values().map(|buffer| bytes(&buffer.batches())).sum::<usize>() <= spillway.max_bytes
+        })
     }
 
     /// The changes at `depth` to the rows of which `groups` has all the candidates.
