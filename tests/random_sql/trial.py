@@ -28,7 +28,7 @@ REFUSALS = (
     "a whole row that an outer join may pad, if all its columns can be NULL, is not supported",
     "DISTINCT with a sum of intervals is not supported",
     "DISTINCT with a variance of floats is not supported",
-    "this can't be maintained: WITH RECURSIVE compares its recursive rows with now(), or with a subquery other than in equalities",
+    "this can't be maintained: WITH RECURSIVE compares its recursive rows with now(), or by more than equalities in a LEFT JOIN or a subquery",
 )
 CREATORS = 6
 

@@ -178,5 +178,7 @@ impl Arrangement {
 }
 
 fn not_linear() -> PlanError {
-    PlanError::new("WITH RECURSIVE compares its recursive rows with now(), or with a subquery other than in equalities")
+    PlanError::new(
+        "WITH RECURSIVE compares its recursive rows with now(), or by more than equalities in a LEFT JOIN or a subquery",
+    )
 }

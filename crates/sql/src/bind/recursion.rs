@@ -74,9 +74,13 @@ impl Binder<'_> {
     /// Its types are those of all levels. So an exact number has no limit to its digits, which a step may add to.
     fn anchor(&mut self, mut anchor: Selection) -> Result<Bound> {
         for (_, output) in &mut anchor.outputs {
-            if matches!(output.data_type(), SqlType::Decimal(..) | SqlType::WideDecimal(..)) {
-                *output = self.convert(output.clone(), &SqlType::Numeric);
-            }
+            let is_limited = |it: &SqlType| matches!(it, SqlType::Decimal(..) | SqlType::WideDecimal(..));
+            let unlimited = match output.data_type() {
+                number if is_limited(&number) => SqlType::Numeric,
+                array if array.item().is_some_and(is_limited) => SqlType::Numeric.array(),
+                _ => continue,
+            };
+            *output = self.convert(output.clone(), &unlimited);
         }
         self.present(anchor)
     }

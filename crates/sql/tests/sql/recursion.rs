@@ -47,3 +47,25 @@ fn the_forms_that_are_not_supported_are_refused_by_name() {
     }
     assert_eq!(engine.rows(&format!("{with} SELECT (a) cycle, b FROM r")), "1|1");
 }
+
+#[test]
+fn the_numbers_in_an_array_may_gain_digits() {
+    let query = "WITH RECURSIVE r (n, costs) AS (
+        SELECT 1, ARRAY[1.5] UNION ALL SELECT n + 1, costs || n * 10.25 FROM r WHERE n < 3) SELECT n, costs::text FROM r";
+    let mut engine = Engine::new(&format!("CREATE MATERIALIZED VIEW v AS {query}"));
+    for query in [query, "SELECT * FROM v"] {
+        assert_eq!(engine.rows(query), "1|{1.5}; 2|{1.5,10.25}; 3|{1.5,10.25,20.50}");
+    }
+}
+
+#[test]
+fn a_left_join_that_a_view_cannot_keep_is_refused_by_name() {
+    let mut engine = Engine::new("CREATE TABLE lanes (src INT, dst INT)");
+    let view = |on: &str| {
+        let step = format!("SELECT dst FROM r LEFT JOIN lanes ON src = n AND {on}");
+        format!("CREATE MATERIALIZED VIEW v AS WITH RECURSIVE r (n) AS (SELECT 0 UNION {step}) SELECT * FROM r")
+    };
+    let refusal = engine.refusal(&view("dst > n"));
+    assert!(refusal.starts_with("0A000") && refusal.contains("LEFT JOIN"), "{refusal}");
+    engine.run(&view("dst > 0 AND n < 9")).unwrap();
+}
