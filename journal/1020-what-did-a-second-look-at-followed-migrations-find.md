@@ -22,6 +22,8 @@ For the second, we could have copied the table. That would also throw away a lon
 
 The first showed only beside another table's rebuild. We had expected it of a rename alone too, but that job ends before the stream has written anything.
 
+One case is left. Tables that must be copied at the same moment share a job, so one whose right was revoked later still holds up the rest.
+
 ## The tests had lost something
 
 `catch_up` now waits until no table is being migrated. So nothing that used it noticed a table that could be read, with old rows, beside a later commit. `check_equal` now also reads the table as soon as that commit shows.
@@ -33,5 +35,6 @@ Each was tried once or twice, and is no committed test:
 - About 20 changes that look routine: `USING`, narrower types, types with no cast between them, a volatile default, a column dropped and added, swapped names, and a rollback.
 - Paused views beneath four kinds of migration.
 - A source that the last release had made, with one table that it had stopped and one that was altered during the upgrade.
-- Sinks into Kafka and PostgreSQL through wider types, running and paused.
+- Sinks into Kafka and PostgreSQL through wider types, running, paused, and from an outbox.
+- A standby as the upstream, with two tables migrated at once.
 - A table of 60,000 rows without a key under steady writes, truncated during its migration, or with the source's node frozen for 7 s. A view compared its count with another table's at every read.

@@ -97,7 +97,6 @@ def test_a_table_that_the_user_may_not_read_whole_stays_away_and_holds_up_no_oth
     url = psycopg.conninfo.make_conninfo(upstream.url, user=user, password="x")
     source.node.sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{url}', publication = 'p')")
     upstream.sql(f"{secret.format(user)}; CREATE TABLE t AS SELECT 1 AS id; GRANT SELECT ON t TO {user}")
-    source.catch_up(15)
     source.check_equal()
     assert tables(source) == ["marks", "t"]
 
