@@ -13,7 +13,7 @@ from random_upstream import History
 SEEDS = range(*map(int, os.environ.get("UPSTREAM_SEEDS", "0..32").split("..")))
 AT_ONCE = 8
 # Every so many histories are run with failovers too.
-FAILING_OVER = int(os.environ.get("UPSTREAM_FAILING_OVER", 11))
+FAILING_OVER = int(os.environ.get("UPSTREAM_FAILING_OVER", "11"))
 
 
 @pytest.fixture(params=[15, 18])
