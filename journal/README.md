@@ -326,8 +326,11 @@ latter, so some that are named here are not in the history.
 
 **Independent checks of the beat and its companions**
 
+- [1005](1005-can-one-subscriber-delay-all-others.md) Can one subscriber delay all others?
 - [1010](1010-when-may-a-subquery-skip-its-pairs.md) When may a subquery skip its pairs?
+- [1015](1015-which-lagging-view-is-to-blame.md) Which lagging view is to blame?
 - [1020](1020-what-did-a-second-look-at-followed-migrations-find.md) What did a second look at followed migrations find?
+- [1025](1025-what-breaks-a-recursion.md) What breaks a recursion?
 
 ## Bugs
 

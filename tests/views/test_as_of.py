@@ -34,8 +34,7 @@ def changes(chance, step):
             f"INSERT INTO sales VALUES ({step}, {item}, {minute})",
             f"UPDATE sales SET minute = {minute} WHERE id % 17 = {step % 17}",
             f"DELETE FROM sales WHERE minute = {minute}",
-            f"DELETE FROM prices WHERE item = {item} AND minute = {minute}; "
-            f"INSERT INTO prices VALUES ({item}, {minute}, {step})",
+            f"DELETE FROM prices WHERE item = {item} AND minute = {minute}; INSERT INTO prices VALUES ({item}, {minute}, {step})",
             f"DELETE FROM prices WHERE minute % 9 = {step % 9} AND item = {item}",
             f"DELETE FROM taxes WHERE minute % 7 = {minute} % 7; INSERT INTO taxes VALUES ({minute}, {step})",
         ]

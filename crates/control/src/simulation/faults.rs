@@ -60,10 +60,7 @@ impl World {
     pub(super) fn suffer(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
         self.draw_faults(mean_gap, bad_clock)?;
         self.heal();
-        // The limit allows for a node's fourth probation. Restarts can get a straggler shed more often than that.
-        let probations_s = self.log.ledger.topology.iter().flat_map(|it| &it.shed).map(|it| it.probation_s);
-        let excess_s = probations_s.max().unwrap_or(0).saturating_sub(96);
-        self.await_repair(REPAIR_LIMIT + Duration::from_secs(excess_s.into()))
+        self.await_repair(REPAIR_LIMIT)
     }
 
     pub(super) fn draw_faults(&mut self, mean_gap: Duration, bad_clock: HostId) -> Checked {
