@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{Roster, Situation, headroom};
 use crate::clock::{SLOW, SLOW_ROUND_TRIP, UNFINISHED};
-use crate::{Delay, Delays, Measurements, Remedy, Shed, Slowness, Straggler};
+use crate::{Delay, Delays, Measurements, NodeId, Remedy, Replica, Shed, Slowness, Straggler, Topology};
 
 /// Well beyond the differences between busy machines of one kind.
 const OUTLIER_FACTOR: u32 = 3;
@@ -90,6 +90,12 @@ fn cost(slowness: Slowness, node: &Measurements, median: &Measurements, tick_age
     if stands_out(own.0, delay(median.delays).0, 0) { own.get() } else { Duration::ZERO }
 }
 
+/// Whether `node` fills a replica, or is filled. Its round trips may then be only the queue that this makes on its link.
+fn is_copying(topology: &Topology, node: NodeId) -> bool {
+    let is_filling = |copies: &[Replica]| copies.iter().any(|it| !it.whole) && copies.iter().any(|it| it.node == node);
+    topology.shards.iter().any(|shard| is_filling(&shard.copies))
+}
+
 /// The members to shed, and all that hold ticks up, the worst first.
 pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<Straggler>) {
     let Situation { now, topology, are_ticks_late, tick_age, .. } = *situation;
@@ -121,6 +127,9 @@ pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<S
         let objection = match () {
             () if has_failed => None,
             () if matches!(slowness, Slowness::ShortOfCores { .. }) && cost < patience => Some(Remedy::KeptForCost),
+            () if matches!(slowness, Slowness::Distant { .. }) && is_copying(topology, node) => {
+                Some(Remedy::KeptForReplicas)
+            }
             () if !are_few => Some(Remedy::KeptAmongMany),
             () if !is_any_due => Some(Remedy::Watched),
             () => headroom::objection(topology, &leaving, &measured),
