@@ -53,7 +53,7 @@ much as the nodes. The limit of freshness is calculated for a beat of 250 ms: th
 
 - **They mostly waited.** At the customer's rate the cores were 60% idle, and computing was 4% of the critical path. Half was the wait for a tick to open, and most of the rest a core or a link.
 - **The waiting is for a few.** Six machines had 71% of the machines' waits. Their hosts took 11% of their time, against 3%, and the same work cost them a third more CPU. So they were slower machines, and had no fault. We did not count their rows.
-- **The tail is short only because everyone shares it.** In the usual slowest tick, half had computed after 117 ms, 90% after 144, and the last after 187. But its work is about 20 ms a worker, so the first half also spent their time waiting for frames.
+- **The tail is short only because everyone shares it.** In the usual slowest tick, half had computed after 117 ms, 90% after 144, and the last after 187. But a mean tick has about 17 ms of work for a worker, so the first half also spent their time waiting for frames.
 - **It can't use its cores even when it is behind.** At 20 million, and while loading, ticks took 1.4 to 1.7 s, and a third of the cores was idle.
 - **An update costs 32 times the limit** at the customer's rate, and two thirds of that is outside the workers. In a profile of one node, switching tasks was 8%, and counting the tails' bytes and ranges 6%.
 - After the load, subscribers waited 45 s for their snapshots, and the final check took 190 s.

@@ -301,6 +301,7 @@ latter, so some that are named here are not in the history.
 - [960](960-why-did-a-wave-of-restarts-pile-up.md) Why did a wave of restarts pile up?
 - [961](961-how-does-a-checkpoint-stop-showing.md) How does a checkpoint stop showing?
 - [990](990-where-does-the-time-go-at-full-size.md) Where does the time go at full size?
+- [991](991-what-did-the-beat-change-at-full-size.md) What did the beat change at full size?
 
 **Many views, pages and cold rows**
 
@@ -1145,3 +1146,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`width_bucket` took bounds that make no buckets](bugs/bug-new-width-bucket-took-bounds-that-make-no-buckets.md)
 - [With a thousand followed views, losing one node was an outage that did not end](bugs/bug-new-a-thousand-followed-views-stopped-the-ticks.md)
 - [Shards wait while every restart meets a repair](bugs/bug-new-shards-wait-while-every-restart-meets-a-repair.md)
+- [A node was shed for the queue that its own filling made](bugs/bug-new-a-node-was-shed-for-its-own-filling.md)

@@ -376,6 +376,22 @@ fn overload_sheds_no_node_for_its_queues_or_its_cores_but_a_slow_disk_or_link_st
 }
 
 #[test]
+fn a_node_whose_link_is_queued_by_its_own_filling_stays_and_goes_if_it_is_still_slow_afterwards() {
+    let mut world = loaded(shape(8));
+    world.fetching_takes = ms(20_000);
+    world.inflict(Fault::SwapDisk(5, Box::default())).unwrap();
+    world.run_for(ms(3_000)).unwrap();
+    world.time_until(|world| world.is_member(5));
+    world.afflict(5, Trouble::Distant);
+    for _ in 0..120 {
+        world.run_for(ms(100)).unwrap();
+        assert!(world.is_member(5), "{}", world.story.join("\n"));
+    }
+    world.fetching_takes = Duration::ZERO;
+    world.time_until(|world| !world.is_member(5));
+}
+
+#[test]
 fn a_slow_machine_stays_while_ticks_are_on_time() {
     let mut world = settled(shape(8));
     world.afflict(5, Trouble::Rivals);

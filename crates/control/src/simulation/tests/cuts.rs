@@ -331,6 +331,15 @@ fn with_service_due(seed: u64, bug: Option<Bug>) -> Option<World> {
     Some(world)
 }
 
+/// A known issue: see journal 941.
+#[test]
+#[should_panic = "did not go on"]
+fn even_the_rarest_cuts_leave_the_lead_a_way_to_nodes_with_every_shard() {
+    for (seed, mut world) in (1_500..40_000).filter_map(|seed| Some((seed, with_service_due(seed, None)?))) {
+        assert!(commits_within(&mut world, 20), "seed {seed} did not go on");
+    }
+}
+
 #[test]
 fn whatever_links_are_cut_the_lead_soon_comes_to_a_voter_that_reaches_nodes_with_every_shard() {
     assert_holds_unless(Bug::NoHearsay, |bug| {
