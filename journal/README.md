@@ -1148,3 +1148,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Shards wait while every restart meets a repair](bugs/bug-new-shards-wait-while-every-restart-meets-a-repair.md)
 - [A node was shed for the queue that its own filling made](bugs/bug-new-a-node-was-shed-for-its-own-filling.md)
 - [A window was emptied near the end of its build](bugs/bug-new-a-window-was-emptied-near-the-end-of-its-build.md)
+- [A sink stuck between two migrations](bugs/bug-new-a-sink-stuck-between-two-migrations.md)

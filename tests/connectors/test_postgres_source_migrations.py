@@ -51,12 +51,14 @@ def sink(source, relation, columns):
     wait_delivered(source.node)
 
 
-@pytest.mark.parametrize("has_key", [True, False])
-def test_wider_types_new_names_and_dropped_columns_cost_no_copy(cluster, source, has_key):
+@pytest.mark.parametrize(("has_key", "sink_waits"), [(True, False), (False, False), (True, True), (False, True)])
+def test_wider_types_new_names_and_dropped_columns_cost_no_copy(cluster, source, has_key, sink_waits):
     source.create(ORDERS if has_key else ORDERS.replace(" PRIMARY KEY", "") + "; ALTER TABLE t REPLICA IDENTITY FULL")
     source.node.sql("CREATE INDEX ON shop.t (code); CREATE INDEX ON shop.t (n)")
     source.node.sql("CREATE MATERIALIZED VIEW v AS SELECT id, code, cents FROM shop.t")
     sink(source, "v", "id int PRIMARY KEY, code text, cents numeric")
+    if sink_waits:
+        source.node.sql("ALTER SINK out PAUSE")
     before = reloads(cluster)
     for change in [
         "ALTER TABLE t ALTER code TYPE varchar(9); UPDATE t SET code = 'ninechars' WHERE id = 1",
@@ -69,6 +71,8 @@ def test_wider_types_new_names_and_dropped_columns_cost_no_copy(cluster, source,
         while_paused(source, "UPDATE t SET id = id + 10", change, "UPDATE t SET id = id - 10")
         check_same(source)
     assert reloads(cluster) == before
+    if sink_waits:
+        source.node.sql("ALTER SINK out RESUME")
     wait_delivered(source.node)
     expected = source.upstream.sql("SELECT * FROM t ORDER BY 1")
     assert source.node.sql("SELECT id, code, cents FROM v ORDER BY 1") == expected

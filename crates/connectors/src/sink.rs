@@ -130,8 +130,9 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             let hint = "Once its relation can be read again, ALTER SINK ... SET (merge = true) passes over the times at which it could not.";
             return Err(error.with_hint(hint).into());
         }
-        // It has the columns of the latest version, and the one at its time had other types.
-        let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && !delivery.has_read;
+        // It has the columns of the latest version, and the one at its time, or one on its way from there, had other types.
+        let is_latest = task.node.known_catalog().current(from).is_some_and(|it| it.id == relation.id);
+        let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && (is_latest || !delivery.has_read);
         let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate) || is_of_another_shape;
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
