@@ -58,3 +58,18 @@ and the same build was fresh at 6 million and took 20. Here they lost 26%, and i
 
 Shedding such a machine costs more than it gains ([860](860-when-does-a-remedy-cost-more-than-its-trouble.md)). What is left is to give it less: first its clients and its relaying, which move with no state, and then shards by its speed.
 Neither is built. The two guesses above want a switch at run time, in alternating minutes, since a host changes between two runs by more than the builds differ.
+
+## On one idle machine
+
+Release builds of 7f0a0307 and of "after" ran in turn on 32 cores, with every answer right.
+
+    python -m benchmarks.many_nodes --seconds 12 --repeats 3 --programs OLD NEW
+    deltrie bench larchmont --nodes 4 --workers 1 --copies 2 --cores 0-3 --load-cores 8-23 --rate max --seconds 8 --check-every-s 0 --parcels-per-worker 5M
+
+| | 7f0a0307 | After | Aim |
+| --- | --- | --- | --- |
+| 64 nodes: CPU, ns an update | 3,011, 2,716, 2,894 | 2,065, 1,975, 2,188 | Half. **Missed:** it is 0.71. |
+| Median freshness, ms | 345, 337, 320 | 286, 275, 274 | |
+| p99, ms | 843, 1,063, 736 | 707, 665, 573 | 500, **missed** |
+| Packets to peers for 1,000 updates | 7.5, 6.9, 7.4 | 4.1, 3.9, 4.1 | |
+| Four cores at full speed, on small tables: million a second | 10.3, 11.0, 11.5 | 12.2, 11.0, 12.2 | No slower |
