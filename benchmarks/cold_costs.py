@@ -4,6 +4,7 @@ It loads ascending keys, upserts random ones, and builds a view, whose sums are 
 """
 
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,9 @@ from .rig import Rig, parser, print_heading, print_row
 
 LOADS = 6
 PRODUCERS = 4
+# History is kept for some seconds, and the last merges follow it.
+QUIET_S = 12
+IDLE_CORES = 0.15
 
 
 def read_bytes(rig: Rig) -> int:
@@ -32,10 +36,26 @@ def write(rig: Rig, memory: str, what: str, batches: list[np.ndarray], version: 
     print_row(memory, what, f"{rows / seconds:,.0f}", f"{cpu_seconds / rows * 1e6:.2f}", f"{read:,.0f}")
 
 
+def settle(rig: Rig) -> float:
+    """Waits for the merges and checkpoints that a load has left, and gives the CPU seconds at their end."""
+    cpu_seconds, quiet_s = rig.cpu_seconds(), 0
+    while quiet_s < QUIET_S:
+        before = rig.cpu_seconds()
+        time.sleep(1)
+        if rig.cpu_seconds() - before < IDLE_CORES:
+            quiet_s += 1
+        else:
+            cpu_seconds, quiet_s = rig.cpu_seconds(), 0
+    return cpu_seconds
+
+
 def measure(rig: Rig, memory: str, rows: int) -> None:
     rig.sql(f"CREATE TABLE t (id BIGINT PRIMARY KEY, version BIGINT, {', '.join(f'{it} BIGINT' for it in PAYLOAD)})")
+    began, read = rig.cpu_seconds(), read_bytes(rig)
     for ids in np.array_split(np.arange(rows), LOADS):
         write(rig, memory, f"Loading, to {ids[-1] / 1e6:.0f} million", np.array_split(ids, len(ids) // 20_000), 0)
+    cost = (settle(rig) - began) / rows * 1e6
+    print_row(memory, "The whole load, until all is quiet", "", f"{cost:.2f}", f"{(read_bytes(rig) - read) / rows:,.0f}")
     chance, keys = np.random.default_rng(1), []
     for size in 1_000, 1_000, 25_000, 25_000:
         keys += (new := [chance.integers(rows, size=size) for _ in range(8)])

@@ -149,6 +149,7 @@ def application(cluster: Cluster, source: Following, python: str) -> None:
                     for what in (f'"{columns[0]}"', "*"):
                         views.append(f"v{len(views)}")
                         node.sql(f'CREATE MATERIALIZED VIEW {views[-1]} AS SELECT {what} FROM shop."{table}"')
+            stuck += [f"{migration}: CHECK finds {row}" for row in node.sql("CHECK SOURCE shop")]
             for view in [view for view in views if view not in failed]:
                 try:
                     node.sql(f"SELECT count(*) FROM {view}")

@@ -1,4 +1,4 @@
-"""Small writes and COPY into a table with a primary key, on each of some builds in turn. Needs psql and pgbench.
+"""Small writes, COPY and lookups, in a table with a primary key, on each of some builds in turn. Needs psql and pgbench.
 
     python3 -m benchmarks.writes ../old/deltrie target/release/deltrie --cores 0-3 --nodes 1
 
@@ -23,6 +23,10 @@ STORED_ROWS = 200_000
 COPIED_ROWS = 2_000_000
 INSERT = "\\set k random(1000000, 4000000000000000000)\nINSERT INTO t VALUES (:k, 1, 'a short note');\n"
 UPDATE = f"\\set k random(1, {STORED_ROWS})\nUPDATE t SET n = n + 1 WHERE id = :k;\n"
+LOOKUP = (
+    f"\\set k random(1, {STORED_ROWS})\nSELECT id AS found, note FROM t WHERE id = :k \\gset\n"
+    "\\if :found != :k\n\\set wrong 1 / 0\n\\endif\n"
+)
 
 
 class Cluster:
@@ -67,13 +71,13 @@ def started(program: str, options: argparse.Namespace) -> Iterator[Cluster]:
 
 
 def pgbench(script: str, clients: int, cluster: Cluster) -> tuple[int, float]:
-    """The rows that were written, and how many a second."""
+    """The rows that were written or read, and how many a second."""
     path = cluster.folder / "script"
     path.write_text(script)
     flags = f"-n -M prepared -f {path} -c {clients} -j {min(clients, 4)} -T {cluster.options.seconds}"
     report = subprocess.check_output(["pgbench", *flags.split(), cluster.url], text=True)
     (count,), (rate,) = re.findall(r"processed: (\d+)", report), re.findall(r"tps = ([\d.]+)", report)
-    rows = script.count("INSERT") + script.count("UPDATE")
+    rows = script.count("INSERT") + script.count("UPDATE") + script.count("SELECT")
     return int(count) * rows, float(rate) * rows
 
 
@@ -97,6 +101,7 @@ LOADS: dict[str, Callable[[Cluster], tuple[int, float]]] = {
     "update_transaction": partial(pgbench, f"BEGIN;\n{UPDATE * 100}COMMIT;", 1),
     "update_transactions_64": partial(pgbench, f"BEGIN;\n{UPDATE}COMMIT;", 64),
     "update_pipeline": partial(pgbench, f"\\startpipeline\n{UPDATE * 100}\\endpipeline", 1),
+    **{f"lookup_{clients}": partial(pgbench, LOOKUP, clients) for clients in (1, 32)},
 }
 
 
@@ -105,7 +110,7 @@ def measure(cluster: Cluster, load: str) -> tuple[float, float]:
     before = cpu_seconds(cluster.process.pid)
     rows, rate = LOADS[load](cluster)
     used = cpu_seconds(cluster.process.pid) - before
-    assert int(cluster.psql("SELECT sum(n) FROM t")) == rows, f"{load} is wrong"
+    assert int(cluster.psql("SELECT sum(n) FROM t")) == (0 if load.startswith("lookup") else rows), f"{load} is wrong"
     return rate, used / rows * 1e6
 
 

@@ -11,8 +11,11 @@
 #   kubectl -n deltrie port-forward deltrie-0 7402 &
 #   deltrie init --at 127.0.0.1:7400 --expect 3 --credentials secrets
 #
+# Pods are spread over zones. Kubernetes tells a pod its zone from 1.35 on. Before that, three pods in three zones are
+# safe as they are. For more, make one StatefulSet for each zone, and give each that zone's name as DELTRIE_ZONE.
+#
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
-# To upgrade, change the image and set DELTRIE_UPGRADE=OLD,NEW in one update (see docs/operations.md).
+# To upgrade, change the image and set DELTRIE_UPGRADE=OLD,NEW in one update (see docs/upgrades.md).
 # A rolling update restarts pods without draining them, so each pauses the cluster as a failure does. It stops at
 # the first pod if the changelog says that a release needs all nodes stopped. Then delete all the pods at once.
 #
@@ -70,6 +73,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: deltrie}
+      topologySpreadConstraints:
+        # Otherwise no pod would start where nodes have no zone. `system.nodes` shows where they are.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: deltrie}
       containers:
         - name: deltrie
           image: deltrie
@@ -81,6 +91,9 @@ spec:
             - name: DELTRIE_MACHINE
               valueFrom:
                 fieldRef: {fieldPath: spec.nodeName}
+            - name: DELTRIE_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             - {name: DELTRIE_HOST, value: $(POD).deltrie.deltrie.svc}
             - name: DELTRIE_SEEDS
               value: deltrie-0.deltrie.deltrie.svc:7400,deltrie-1.deltrie.deltrie.svc:7400,deltrie-2.deltrie.deltrie.svc:7400

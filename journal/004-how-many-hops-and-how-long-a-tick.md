@@ -7,7 +7,7 @@ and [entry 041](041-when-should-a-tick-open.md) the tick's length on four nodes 
 engine on a real network.
 
 Commit 8f16204 lets the environment fix both, and a5ea94c removes that again. Runs are of a08fa47 with 74f086d applied,
-unless they say otherwise. The machines are those of [the page on scale](../docs/scale.md): two cores each, and costly
+unless they say otherwise. The machines are those of [the page on scale](../docs/results.md): two cores each, and costly
 packets. The mix is `steady`, with three copies and 47,000 updates a second a core. **Each row is one run**, of 30 s up to
 128 nodes and of 70 s at 1,000. Rows of one size used the same machines. Every answer was right.
 

@@ -31,3 +31,11 @@ over negative rows. So an extreme skips its pairs only if it reads nothing but t
 
 In a zone, `current_date - due > days` is turned round into `current_date > due + days`. That sum fails beyond the range of dates, where the query itself does not. The error is loud, and ends when the row goes.
 The other way round, a view answers for an infinite `due`, for which its query has an error.
+
+Both are mended since. The sum is made as a decimal, and held to the years 1 to 9999, between which any clock is. The date is checked to be finite when it is bound, by a rule of the third version, so a released view is rebuilt with it.
+A view of `now() - sent` still answers for an infinite timestamp. That is PostgreSQL 17's answer, and it is the query that lacks infinite intervals.
+
+`BETWEEN SYMMETRIC` had a like flaw: in a released view, `BETWEEN symmetric - 1` named a column, and now began with the keyword. A sign after that word is now left to the binder. If a column has the name, a saved definition means the column,
+and a new one is refused.
+
+We also looked at `ON CONFLICT`, which checks only the row that it writes, where PostgreSQL checks the proposed one too. No row is stored that breaks a constraint, and released programs may count on it, so it stays, and the manual says so.

@@ -23,6 +23,7 @@ For the second, we could have copied the table. That would also throw away a lon
 The first showed only beside another table's rebuild. We had expected it of a rename alone too, but that job ends before the stream has written anything.
 
 One case is left. Tables that must be copied at the same moment share a job, so one whose right was revoked later still holds up the rest.
+Later, jobs were also grouped by whether their tables may be read, and one that is refused is grouped anew if its tables differ in that.
 
 ## The tests had lost something
 

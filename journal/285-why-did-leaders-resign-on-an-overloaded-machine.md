@@ -29,4 +29,4 @@ Safety does not rest on this timeout. Only the bookkeeping has a test: one that 
 
 **Not explained.** No request waited more than 15.2 s in the run with resignations, so the wait of 19.5 s was not reproduced. By the code, a
 subscriber waits without a bound while ticks commit and its view is still catching up. That is a
-[known limit](../docs/guarantees.md#known-limits), and each needless generation would lengthen it.
+[known limit](../docs/limits.md#of-the-cluster), and each needless generation would lengthen it.

@@ -29,7 +29,7 @@ The profile of one node was flat: 25 µs, of which the kernel had 47%, the probe
 - One key is probed without the set-up for thousands, and hashed once.
 - A whole decimal is printed directly, and one buffer is sent with `send`, not `writev`.
 
-These were not measured apart. Ratios to PostgreSQL on a quiet machine, as medians of three runs; [the benchmarks](../docs/benchmarks.md#serving) have the method and each run.
+These were not measured apart. Ratios to PostgreSQL on a quiet machine, as medians of three runs; [the benchmarks](1111-what-did-earlier-builds-measure.md#serving) have the method and each run.
 
 | Clients | One node, before | After | Three nodes, before | After |
 | --- | --- | --- | --- | --- |

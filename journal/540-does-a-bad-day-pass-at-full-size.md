@@ -12,7 +12,7 @@ touching a new page of memory costs a small part of what it does there.
 ## The runs
 
 Each had 3 billion parcels, 6 million updates a second, three copies and 1,000 subscribers, on machines of two cores whose network runs on those cores. The seven troubles
-of [the page on scale](../docs/scale.md#losing-a-machine) came 70 s apart. Each run had other machines, and their hosts took anything up to 60% of their time. **So
+of [the page on scale](1111-what-did-earlier-builds-measure.md#losing-a-machine) came 70 s apart. Each run had other machines, and their hosts took anything up to 60% of their time. **So
 the runs differ by more than their builds, and no change below was measured by itself at this size.**
 
 | Worst freshness, in seconds | c356bd0 | 72e08a1 | bf659a6 | 379d3c6 | e32566a |
@@ -114,7 +114,7 @@ The targets are 2.5 s without an acknowledgement, and a worst freshness of 4 s.
 So the pause is much shorter than it was, but **views can take longer to be fresh again**. [Entry 280](280-what-does-a-takeover-wait-for.md)
 has what we would try next. The rest of this section is of the earlier build, which computed the views anew.
 
-![Freshness through a failure](../docs/plots/failure.svg)
+![Freshness through a failure](plots/failure.svg)
 
 The machine is destroyed under load, so it falls silent. Times are in seconds from the last commit. *Fresh again* is when
 the last batch that took over 2 s had reached every subscriber.
@@ -127,7 +127,7 @@ the last batch that took over 2 s had reached every subscriber.
 | 1,000 nodes, which lose eight | 11.75 million | 5.2 | 6.7 | 7.5 | **over 50: missed** | 15 | 12 |
 
 - **Eviction** was 0.6 s of silence and then 1.4 s of probes in these runs, plus 2 ms for each node. An election overlaps with
-  it. It is now [a second shorter](../docs/operations.md#failures).
+  it. It is now [a second shorter](../docs/bad-day.md#failures).
 - **Rebuilding** is the heirs reading their new shards from disk, and then every worker scanning its tables for the rows
   of lost index and view shards. Replicas [now hold the views too](192-what-should-a-replica-hold.md).
 - The rest is working off the backlog, and clients finding another node, which took them 3 to 4 s. They now leave at the eviction.

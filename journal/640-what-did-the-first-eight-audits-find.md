@@ -46,7 +46,7 @@ machine, with no loss of power and no partition**. [Round 8](#round-8) is the la
 | 24 | With full memory or disks, reads go on. With full memory, so do deletes. | `reads_go_on_when_full`; `errors_are_documented` and `service_returns`, through `Dieter` | kept | – |
 | 25 | Once a [quorum](../docs/guarantees.md#voters-and-quorums) runs, service returns within a minute with nobody's help, copies are made again, and there is no eviction loop. | `service_returns`, `no_outage_lasts_a_minute`, `a_ready_node_serves`, `a_calm_cluster_keeps_time`, `every_client_was_served` | kept, but see **H** and **I** | kept by the last build, after **L** |
 | | **Small** | | | |
-| 26 | Once compaction catches up, a worker stores at most three times its live records. So do its node's memory and disk, after their [allowances](../docs/memory.md#measured). | `storage_is_within_three_times_live`, by `/status`; `nodes_weigh_within_three_times_live`, from outside | kept | kept by `/status`; not weighed |
+| 26 | Once compaction catches up, a worker stores at most three times its live records. So do its node's memory and disk, after their [allowances](../docs/memory.md#live-size). | `storage_is_within_three_times_live`, by `/status`; `nodes_weigh_within_three_times_live`, from outside | kept | kept by `/status`; not weighed |
 | 27 | History is let go, however often nodes fail. | `history_is_let_go` | kept | kept |
 | 28 | `--memory` bounds the whole process. | `memory_is_bounded`, by the kernel's peak | kept | – |
 | | **Secure** | | | |
@@ -64,7 +64,7 @@ machine, with no loss of power and no partition**. [Round 8](#round-8) is the la
 
 Not checked here:
 
-- Rates, freshness and time to recover, which [the benchmark](../docs/benchmarks.md) measures.
+- Rates, freshness and time to recover, which [the benchmark](../docs/results.md) measures.
 - Types other than integers and text, most of SQL, `deltrie load`, the peers' port, and that a producer's newest stream ends its
   older ones, which other tests cover.
 - That a node which has ended is evicted in about 0.1 s, and a silent one in about 1.2 s. Round 7 only measured it.
@@ -73,7 +73,7 @@ Not checked here:
   cover indexes that come and go.
 - Deadlocks and `READ COMMITTED` (`test_isolation.py`), and that `DROP PRODUCER` ends an open stream (`test_producers.py`).
 - The 4 s that a subscriber has after a second outage, and deletes on a full disk.
-- The [known limits](../docs/guarantees.md#known-limits), such as views and queries that are built to exhaust memory.
+- The [known limits](../docs/limits.md#of-the-cluster), such as views and queries that are built to exhaust memory.
 
 A transaction's time is taken from the first answer that holds its receipt, since SQL does not report it. A Flight request
 that gets no reply is excused if its node failed meanwhile, since it may have been on a dead connection.
@@ -149,7 +149,7 @@ way to copy snapshots, trimmed records of producers, and refused allocations. So
 
 | | Promise | Check | Round 8 |
 | --- | --- | --- | --- |
-| 39 | A node that pauses, syncs slowly or is distant can be [shed](../docs/operations.md#slow-machines), and returns by itself. That costs only time, whatever else fails. | Every check, with such faults | kept |
+| 39 | A node that pauses, syncs slowly or is distant can be [shed](../docs/bad-day.md#slow-machines), and returns by itself. That costs only time, whatever else fails. | Every check, with such faults | kept |
 | 40 | A view whose build is interrupted is right once it can be read. | `answers_equal_recomputation`, through `PersistentBuilder` | kept |
 | 41 | No subscriber is given a time at which its view fails. | The same, through `RatiosSubscriber` | kept |
 | 42 | An idle producer's last batch is still a duplicate. Earlier ones are that or are refused, and never applied. | The same, and `errors_are_documented`, through `IdleProducer` | kept |
@@ -191,7 +191,7 @@ and [082](082-what-did-the-audit-itself-miss.md) have the detail.
 | E | After a slow tick, a subscriber that was 1.85 s behind could not resume. | Fixed in 27e829e. |
 | F | `deltrie drain` gave up when a third node did not answer. | Fixed in 036a415. |
 | G | Two `CREATE MATERIALIZED VIEW`s that met several failures in a row waited 17.9 s and over 20 s. | Fixed by a8ddc82. |
-| H | On slower machines the benchmark's cluster took 6 to 10 s to rebuild, longer than the gap between faults, and each fault started it over. It had no tick for 62 s, and its freshness reached 233 s. In round 5 those were 47 s and 201 s, and in round 6, 41 s and 51 s. | It is only lag, but in round 4 it missed this audit's limit of a minute. The cluster was right, and whole 24 s after the last fault. Since 48e8764 views are taken over from checkpoints, and not rebuilt. **That load has not been audited again**, and a view that is in no checkpoint still [starts over](../docs/guarantees.md#known-limits). |
+| H | On slower machines the benchmark's cluster took 6 to 10 s to rebuild, longer than the gap between faults, and each fault started it over. It had no tick for 62 s, and its freshness reached 233 s. In round 5 those were 47 s and 201 s, and in round 6, 41 s and 51 s. | It is only lag, but in round 4 it missed this audit's limit of a minute. The cluster was right, and whole 24 s after the last fault. Since 48e8764 views are taken over from checkpoints, and not rebuilt. **That load has not been audited again**, and a view that is in no checkpoint still [starts over](../docs/limits.md#of-the-cluster). |
 | I | After a partition of 3 s, one node's requests to one other went unanswered until a power loss 58 s later. It said that it was ready, served no subscriber and hardly any read, and took up to 18 s to refuse. | Since b508773 a link that answers nothing for 5 s is replaced. **The cause was not found**, and we could not make it happen again, so rounds 5 and 6 do not show that this cures it. |
 | J | A batch reached a node that was left out for its slow disk. It waited 9 s for the node to rejoin, and then for room, as all disks had been filled. It was refused after 18.5 s. | The wait for room was not counted with the wait for a failure. Fixed in 73302dd. In round 6 no refusal for want of room took over 12.2 s. |
 | K | In a local test, with no fault under way, `deltrie dump` gave up because a view or an index was created or dropped while it ran. | It said so, and wrote no `dump.json`. Fixed after the round, in the command and not in the node: only a change of tables now ends a dump. |

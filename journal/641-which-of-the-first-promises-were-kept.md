@@ -165,7 +165,7 @@ These promises stand above as they were made. Here is how the engine now differs
 | P63 | All of a file is compared, and not only its last 512 batches. A load with `DEFAULT now()` can be resumed. | [A changed file was taken for loaded](167-how-does-a-restore-know-it-restored.md). |
 | P10 | A one-off query that can't carry a negative count is refused, and [the guide](../docs/sql.md#negative-counts) lists them. | [A query passed over negative rows](bugs/bug-058c-a-query-passed-over-negative-rows.md). |
 | P28 | A subscriber that stalls in the middle of a time is ended with 72000: after 20 s on a node that is past 55% of its memory, and after 3 s past 75%. It can resume. | [Stalled subscribers filled a node](bugs/bug-119c-stalled-subscribers-filled-a-node.md). |
-| P22, P29 | In a transaction, every change to the catalog waits for the commit, so a program that never commits keeps nothing. The old table and the new must fit at once. If the transaction does more than create views and indexes, a view whose build is cancelled or fails stays until it is dropped. So does one whose transaction says `OR REPLACE`. One commit may create only [so much](../docs/security.md#limits). Statements sent together are never committed in parts: a read of a view of what they wrote runs the view's query, and `SUBSCRIBE` after their changes is refused, as is a `DROP PRODUCER` among them. Only at the head of a pipeline does that take effect at once, whatever follows. | [`ROLLBACK` did not bring back a table](bugs/bug-058a-rollback-did-not-bring-back-a-dropped-table.md) or [undo a `CREATE`](bugs/bug-new-rollback-does-not-undo-a-create.md), [a commit stopped half way](bugs/bug-new-a-crash-left-a-staged-table.md), [an error hid an early commit](bugs/bug-058b-an-error-hid-that-earlier-statements-had-committed.md), and [one commit held up all writers](bugs/bug-new-a-commit-of-many-views-held-up-all-writers.md). |
+| P22, P29 | In a transaction, every change to the catalog waits for the commit, so a program that never commits keeps nothing. The old table and the new must fit at once. If the transaction does more than create views and indexes, a view whose build is cancelled or fails stays until it is dropped. So does one whose transaction says `OR REPLACE`. One commit may create only [so much](../docs/limits.md#sizes-and-times). Statements sent together are never committed in parts: a read of a view of what they wrote runs the view's query, and `SUBSCRIBE` after their changes is refused, as is a `DROP PRODUCER` among them. Only at the head of a pipeline does that take effect at once, whatever follows. | [`ROLLBACK` did not bring back a table](bugs/bug-058a-rollback-did-not-bring-back-a-dropped-table.md) or [undo a `CREATE`](bugs/bug-new-rollback-does-not-undo-a-create.md), [a commit stopped half way](bugs/bug-new-a-crash-left-a-staged-table.md), [an error hid an early commit](bugs/bug-058b-an-error-hid-that-earlier-statements-had-committed.md), and [one commit held up all writers](bugs/bug-new-a-commit-of-many-views-held-up-all-writers.md). |
 | P36 | After a failure, a relation with subscribers keeps up to 35 s of history. On a full disk a stalled reader keeps its 20 s. A view of the clock keeps 2 s more than `retain`, and up to twice `retain` after a node starts. | [A hold went with its node](bugs/bug-113-a-hold-went-with-its-node.md), [a full disk cut the time to resume](bugs/bug-056b-a-full-disk-cut-the-time-to-resume.md), and [a view forgot an outage](bugs/bug-119e-a-view-of-the-clock-forgot-an-outage.md). |
 | P46 | Only `deltrie init` founds a cluster. | [Empty seeds founded in silence](bugs/bug-051b-empty-seeds-founded-in-silence.md). |
 | P54 | `--copies` is at most 7. A container's default `--machine` is its host's boot id. | [More copies than voters](bugs/bug-075-more-copies-than-voters.md), and [containers counted as machines](bugs/bug-051c-containers-counted-as-machines.md). |
@@ -211,15 +211,15 @@ The other costs follow, each with the number of its file in the [journal](README
 | Views | A maximum took up to a quarter more CPU time in one measurement (21). Some windows and filtered views keep a copy of their own (97f, 117a). A subquery that is correlated by more than equalities, or can fail, keeps one more copy of each outer table without a primary key, or of the outer join or window above it. An outer join or `EXISTS` of more than equalities keeps up to two more of its preserved side, unless that is unique (both new). A key that is too large to move is not spread (25b). A large view of sums is read once for each pass of a subscription's snapshot (111). Functions such as `exp` may differ from PostgreSQL's in the last bit (52). A view that can't fit is tried up to once a minute while huge rows of its tables change. One whose shard was copied from its owner's memory is computed from the tables at a takeover (both new). |
 | Writes and upkeep | LZ4 is decompressed twice (31). Text is searched for NULs (new). Unanswered batches may take an eighth of the memory (06). The consensus log is read every ten seconds (74). Checkpoints compete more with ticks that are late (new). A load keeps about 12 bytes a batch for ever, and reads Parquet's `INT96` twice (new). An evicted node's address is called until it is drained (new). Each disk holds 8 MiB more, for deletes (new). A disk that takes no new copies is tried again after 30 s, and then at up to 16 minutes, for up to three generations each time. `ON CONFLICT … RETURNING` sorts once more, and a load parses JSON twice (all new). |
 
-**Formats and protocols,** against f0d07c3. Releases can't be mixed, and the way across is [a dump](../docs/operations.md#from-the-first-format).
-From e6ebbe2, be0037a or 1e53fc6 it is to [restart all nodes together](../docs/operations.md#restarts-and-upgrades), on the same folders.
+**Formats and protocols,** against f0d07c3. Releases can't be mixed, and the way across is [a dump](../docs/upgrades.md#from-the-first-format).
+From e6ebbe2, be0037a or 1e53fc6 it is to [restart all nodes together](../docs/upgrades.md), on the same folders.
 
 | | |
 | --- | --- |
 | Between nodes | Protocol 3 became 4 by e6ebbe2: the voters' messages (00), greetings (51b, 87), status (50a), drains (54a), a generation's first note (90b), the spare disk in votes and commits (77a), `DROP` during a recovery (54b), producers' numbers for a dump (57c), a voter's lost log (new), and changes to the catalog that votes and commits strike from a tick (new). It was 5 at be0037a: the evaluator in greetings, long requests and large edits, staged tables, a late worker's figures, and other plans for copied limits and mixed types of text, whose views may break ties otherwise (all new). It was 6 at 1e53fc6: a replica can ask for tables from their owner's memory (new). It is now 7: stamps, and a node's word that its disk takes no new copies (both new). |
 | Consensus log | Format 4 is now 5: it has each change to the catalog, and not the whole catalog (04). One command is new (54b). A staged table's entry, the ledger and the command that begins a generation each have one more field (new). The ledger also has the coordinators' stamps, and the nodes that are passed over for new copies (both new). A stamp adds about 16 bytes for each change of coordinator, and an earlier build drops them. A user's entry may note that an administrator was not granted `WRITE` (new). |
 | Tables' folder | Format 1 is now 2: a chunk's header has changed (23). A small file names the cluster (new). Another gives the series in which the folder numbers its files (new). Each record ends with a stamp of up to ten bytes, which earlier builds pass over (new). |
-| Dumps | Intervals are text, and each row is there once with its count (14, 38). They hold the producers' numbers and which files were loaded, through two new Flight actions (57c). A third, `reserve producers`, marks them during a restore (new). Views that are set aside are kept, and marked (new). Older dumps still load, and their producers' numbers are [added by hand](../docs/operations.md#from-the-first-format). |
+| Dumps | Intervals are text, and each row is there once with its count (14, 38). They hold the producers' numbers and which files were loaded, through two new Flight actions (57c). A third, `reserve producers`, marks them during a restore (new). Views that are set aside are kept, and marked (new). Older dumps still load, and their producers' numbers are [added by hand](../docs/upgrades.md#from-the-first-format). |
 | Flags and HTTP | `--wait-for-all-voters` is gone, and `--disk-never-goes-back` is new (00). `drain` and `POST /drain` take `force` (54a). `/status` has `foreign_nodes` (51b) and `shards_being_copied` (new), and marks a worker `late` (new). `deltrie up` keeps its credentials, memory and workers in `cluster.json` (new). The producers of `deltrie load` are shared by all users (103c). The build needs `.cargo/config.toml` (new). The answer of `POST /drain` has its `generation` (new). `deltrie up` writes `cluster.json` before its nodes start, so a start that fails may leave its flags as the defaults (new). `/status` has `refuses_copies` (new). A renewal of credentials keeps the nodes' key (new). A decimal column of an answer may have fewer places than was announced, if a parameter is large (new). `DoPut` may name its table's `oid` (new). Materialized views are in `pg_matviews`, and no longer in `information_schema` (new). |
 
 ## The runs

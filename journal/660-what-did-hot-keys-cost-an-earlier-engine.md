@@ -1,7 +1,7 @@
 # What did hot keys, large changes and sharing cost an earlier engine?
 
 These runs judged the design of entries 020 to 024. The engine has since changed how it paces ticks, saves views and holds rows beyond memory, so the figures
-are kept here and not in [the manual](../docs/hot-keys.md).
+are kept here and not in [the manual](../docs/views.md).
 
 ## The runs
 

@@ -2,11 +2,11 @@
 
 These are the first full runs of the three benchmarks of SQL. Tops, `DISTINCT` counts, wide rows and the pace of ticks have all changed since
 ([410](410-how-does-a-top-read-only-its-first-rows.md), [513](513-how-do-a-groups-aggregates-come-together.md), [580](580-how-often-is-a-byte-of-text-copied.md),
-[510](510-who-waits-for-a-tick.md)), so the figures are kept here and not in [the manual](../docs/sql-benchmarks.md). Nexmark's q11 did not run yet.
+[510](510-who-waits-for-a-tick.md)), so the figures are kept here and not in [the manual](../docs/results.md). Nexmark's q11 did not run yet.
 
 ## The runs
 
-Three benchmarks start a real cluster, feed it over Flight, and check its answers. [benchmarks.md](../docs/benchmarks.md) has
+Three benchmarks start a real cluster, feed it over Flight, and check its answers. [benchmarks.md](../docs/results.md) has
 the main job. After [setting up](../benchmarks/README.md):
 
 ```sh

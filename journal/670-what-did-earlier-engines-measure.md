@@ -1,6 +1,6 @@
 # What did earlier engines measure?
 
-These sittings stood in [the benchmarks](../docs/benchmarks.md), which describe the job and now hold only today's figures. They are kept here whole, newest first, without their plots.
+These sittings stood in [the benchmarks](../docs/results.md), which describe the job and now hold only today's figures. They are kept here whole, newest first, without their plots.
 Each had a fresh virtual machine, and one build's rate has differed by almost half between such machines. So compare only within a sitting.
 
 ## Beside the last release

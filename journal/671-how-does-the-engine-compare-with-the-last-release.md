@@ -1,7 +1,7 @@
 # How does the engine compare with the last release?
 
 Most recent changes were timed on a busy machine, and [one quiet sitting](670-what-did-earlier-engines-measure.md) had put full speed a fifth below c356bd0's. So we ran de323174 and c356bd0 in turn on a fresh machine.
-[The benchmarks](../docs/benchmarks.md#speed) have the method, and later figures. "Now" is de323174.
+[The benchmarks](1111-what-did-earlier-builds-measure.md#speed) have the method, and later figures. "Now" is de323174.
 
 | | c356bd0 | Now | Ratio | Aim |
 | --- | --- | --- | --- | --- |

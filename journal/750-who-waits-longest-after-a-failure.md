@@ -45,7 +45,7 @@ In the second run, machines were shed for their cores five times after the load 
 
 ## The two runs
 
-[The page on scale](../docs/scale.md) has their figures. Every answer was right in both.
+[The page on scale](../docs/results.md) has their figures. Every answer was right in both.
 
 | | First, 1dc6a68 | Second, with the shedding |
 | --- | --- | --- |

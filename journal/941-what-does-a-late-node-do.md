@@ -63,4 +63,4 @@ reported as damage, though it never counted. We did not time this: syncs were 3%
   - Its model let a leader that resigned win again, once four times in a row. It now hands over to a member, as the real log does.
   - A cut between two machines took three or four generations in about a fifth of 100 seeds, and the test had five. The coordinator acted on the first answers to a roll call. It now waits a tenth of a second for the rest, and the test has 50 seeds.
   - The planted lack of hearsay shows in one seed of 800, and the search for it stopped at 1,500. A wider search of the rule itself found cuts that stop service for over 20 s: among five nodes, of which 0 to 2 vote and 2 leads,
-    2–0, 2–3, 2–4, 1–3, 1–4 and 3–4. Nodes 3 and 4 are three links from the leader there, beyond its hearsay. That is not mended.
+    2–0, 2–3, 2–4, 1–3, 1–4 and 3–4. Nodes 3 and 4 are three links from the leader there, beyond its hearsay. [1043](1043-how-does-the-lead-find-nodes-three-links-away.md) mends that.

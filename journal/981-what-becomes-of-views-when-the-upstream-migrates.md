@@ -43,4 +43,4 @@ The tables had only the rows that migrations write. After each migration, every 
 Seven migrations needed an operator, and each had removed what a view read: three dropped a column, and four dropped tables. That failed 14 of the 124 views. There were 68 copies of a table, nearly all of new tables.
 
 One comparison failed. A table that was created while another was about to be published arrived a moment after a later commit, and the source did not say `migrating` in between. Such a table is now made before any later
-position is written. The application was not run again after that.
+position is written. A later run, on one node, also had `CHECK SOURCE` after each migration. No table differed, and the other counts were the same.

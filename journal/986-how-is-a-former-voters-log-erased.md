@@ -26,4 +26,12 @@ The step runs in the loop that also starts Raft, so the two never overlap. The f
 
 - A node that is away keeps its log until it returns.
 - A node that has voted in a later term than the snapshot's waits for the next snapshot.
-- A voter that crashes or is unseated in the 100 ms between trimming and writing its file again, and is never seated again, says that it has trimmed. It keeps the old entries until the next erasure, or until a leader has restarted from a later snapshot.
+- A node that is drained stops, and its folder keeps the log.
+
+## An independent check, by a model
+
+One hole was real. A voter that crashed or was unseated in the 100 ms between trimming and writing its file again said that it had trimmed, and kept the old entries.
+A node without a seat now writes its file once, after it has started or sat. That costs it two syncs, and changes nothing in the log's contents.
+
+Six clusters of four real nodes had a former voter, a dropped secret and a dropped table. All nodes were killed up to 0.3 s after they were ready with credentials, and the former voter again about when it first asks for a snapshot.
+Then two disks went back to before the unseating, or were lost and given up with `init --accept-loss`. Each cluster waited for its one good voter. No acknowledged row was lost, nothing that was dropped came back, and no file kept a secret in the clear.

@@ -4,6 +4,57 @@ One entry for each key decision: the problem, the options with their numbers and
 wrong. An entry describes the commit that it names, and is not kept up to date. The commits between f0d07c3 and c57a5c8 were squashed into the
 latter, so some that are named here are not in the history.
 
+## Start here
+
+These thirty explain the present design, in an order in which to read them.
+
+**The tick**
+
+- [040](040-one-tick-or-a-separate-ingest-log.md) One tick, or a separate ingest log?
+- [001](001-how-does-a-batch-take-effect-exactly-once.md) How does a producer's batch take effect exactly once?
+- [940](940-when-does-a-tick-open.md) When does a tick open, and what may a late node do?
+- [955](955-how-do-a-nodes-workers-share-an-exchange.md) How do a node's workers share an exchange?
+- [950](950-how-are-changes-pushed-to-subscribers.md) How are changes pushed to subscribers?
+- [890](890-how-does-a-tick-say-what-it-waited-for.md) How does a tick say what it waited for?
+
+**Storage**
+
+- [010](010-how-should-rows-be-sorted-and-merged.md) How should rows be sorted and merged?
+- [013](013-when-should-a-spine-merge.md) When should a spine merge?
+- [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+- [192](192-what-should-a-replica-hold.md) What should a replica hold?
+- [961](961-how-does-a-checkpoint-stop-showing.md) How does a checkpoint stop showing?
+- [390](390-what-is-a-backup-made-of.md) What is a backup made of?
+
+**Views**
+
+- [030](030-who-gives-a-query-its-meaning.md) Who gives a query its meaning?
+- [020](020-where-does-a-hot-keys-row-live.md) Where does a hot key's row live?
+- [023](023-how-much-time-does-a-trailing-view-get.md) How much of a worker does a trailing view get?
+- [031](031-how-does-a-maximum-stay-cheap.md) How does a maximum stay cheap?
+- [600](600-how-does-a-window-read-only-what-changes.md) How does a window read only what changes?
+- [965](965-what-should-an-idle-view-cost.md) What should a view cost when its input has not changed?
+- [975](975-how-is-a-recursion-kept-up-to-date.md) How is a recursion kept up to date?
+- [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
+
+**Failures**
+
+- [150](150-what-quorum-survives-old-disks.md) What quorum survives old disks?
+- [056](056-what-may-a-disk-claim.md) What may a disk claim, and how does it know?
+- [145](145-how-should-a-shard-move.md) How should a shard move?
+- [860](860-when-does-a-remedy-cost-more-than-its-trouble.md) When does a remedy cost more than its trouble?
+- [862](862-can-one-table-judge-health.md) Can one table judge health?
+- [260](260-how-can-whole-nodes-be-simulated.md) How can whole nodes be simulated?
+
+**Beside other systems**
+
+- [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
+- [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
+- [980](980-how-is-one-table-copied-while-the-others-go-on.md) How is one table copied while the others go on?
+- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
+
+## All entries
+
 **Writes and reads**
 
 - [001](001-how-does-a-batch-take-effect-exactly-once.md) How does a producer's batch take effect exactly once?
@@ -332,6 +383,49 @@ latter, so some that are named here are not in the history.
 - [1015](1015-which-lagging-view-is-to-blame.md) Which lagging view is to blame?
 - [1020](1020-what-did-a-second-look-at-followed-migrations-find.md) What did a second look at followed migrations find?
 - [1025](1025-what-breaks-a-recursion.md) What breaks a recursion?
+
+**Slow machines, wide rows, event time and functions**
+
+- [1030](1030-what-should-a-slow-machine-be-given.md) What should a slow machine be given?
+- [1031](1031-why-was-every-spike-a-checkpoint.md) Why was every spike a checkpoint?
+- [1040](1040-how-are-copies-and-voters-spread-over-zones.md) How are copies and voters spread over zones?
+- [1042](1042-when-may-a-silent-machine-go-sooner.md) When may a silent machine go sooner?
+- [1043](1043-how-does-the-lead-find-nodes-three-links-away.md) How does the lead find nodes three links away?
+- [1050](1050-what-need-not-be-sent-to-a-replica.md) What need not be sent to a replica?
+- [1051](1051-where-does-a-quiet-clusters-cpu-go.md) Where does a quiet cluster's CPU go?
+- [1060](1060-can-text-be-stored-and-moved-once.md) Can text that no operator reads be stored and moved once?
+- [1061](1061-what-does-a-message-of-json-cost.md) What does a message of JSON from Kafka cost?
+- [1070](1070-who-knows-what-a-write-replaces.md) Who knows what a write replaces?
+- [1071](1071-why-did-a-load-beyond-memory-write-all-again.md) Why did a load beyond memory write everything again and again?
+- [1072](1072-what-may-a-build-hold.md) What may a build hold?
+- [1080](1080-why-did-tpch-cost-more-than-recomputing.md) Why did keeping TPC-H cost more than computing it again?
+- [1081](1081-which-features-are-furthest-from-duckdb.md) Which features are furthest from DuckDB?
+- [1090](1090-how-does-a-window-close.md) How does a window close?
+- [1091](1091-what-must-an-extreme-keep.md) What must an extreme keep?
+- [1100](1100-what-does-alter-table-mean-for-a-kafka-source.md) What does ALTER TABLE mean for a Kafka source?
+- [1101](1101-how-are-two-ends-compared-while-both-move.md) How are two ends compared while both move?
+- [1102](1102-were-three-stated-limits-wrong-answers.md) Were three stated limits wrong answers?
+- [1110](1110-what-is-a-users-function-to-the-catalog.md) What is a user's function to the catalog?
+- [1111](1111-what-did-earlier-builds-measure.md) What did earlier builds measure?
+- [1112](1112-why-is-there-no-mysql-source.md) Why is there no MySQL source?
+- [1120](1120-what-broke-event-time.md) What broke event time?
+- [1121](1121-can-a-repair-harm-rows-that-are-right.md) Can a repair harm rows that are right?
+- [1122](1122-do-the-promises-hold-with-derived-increments.md) Do the promises hold with derived increments, new sorts and claims beside locks?
+- [1123](1123-what-did-a-second-reader-find-in-inlined-functions.md) What did a second reader find in inlined functions?
+- [1124](1124-did-the-cheaper-plans-change-an-answer.md) Did the cheaper plans change an answer?
+- [1125](1125-how-do-the-two-days-go-on-the-present-tick.md) How do the two days go on the present tick?
+- [1130](1130-why-did-slow-disks-end-terms.md) Why did slow disks end terms?
+- [1135](1135-which-of-connects-defaults-may-be-a-null.md) Which of Connect's defaults may be a NULL?
+- [1136](1136-which-caveats-still-hid-a-wrong-result.md) Which caveats still hid a wrong result?
+- [1140](1140-where-do-the-seconds-after-a-loss-go.md) Where do the seconds after a loss go?
+- [1141](1141-do-the-two-days-pass-now.md) Do the two days pass now?
+- [1145](1145-do-the-promises-hold-in-combination.md) Do the promises hold in combination?
+- [1150](1150-which-test-would-fail-next.md) Which test would fail next?
+- [1155](1155-can-the-manual-have-30000-words.md) Can the manual have 30,000 words?
+- [1160](1160-what-does-shedding-cost-under-overload.md) What does shedding cost under overload?
+- [1161](1161-why-did-a-warm-move-hold-the-views-back.md) Why did a warm move hold the views back?
+- [1162](1162-are-a-thousand-workers-fresh.md) Are a thousand workers fresh?
+- [1165](1165-why-did-one-seed-in-400-fail.md) Why did one seed in 400 fail?
 
 ## Bugs
 
@@ -1149,3 +1243,5 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A node was shed for the queue that its own filling made](bugs/bug-new-a-node-was-shed-for-its-own-filling.md)
 - [A window was emptied near the end of its build](bugs/bug-new-a-window-was-emptied-near-the-end-of-its-build.md)
 - [A sink stuck between two migrations](bugs/bug-new-a-sink-stuck-between-two-migrations.md)
+- [A dump showed what the upstream never had](bugs/bug-new-a-dump-showed-what-the-upstream-never-had.md)
+- [A late subscriber was told that its view was dropped](bugs/bug-new-a-late-subscriber-was-told-that-its-view-was-dropped.md)

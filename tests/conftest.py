@@ -66,6 +66,8 @@ def cluster(shared_clusters, tmp_path_factory):
             cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         for (schema,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'schema'"):
             cluster[0].sql(f'DROP SCHEMA "{schema}" CASCADE')
+        for (function,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'f'"):
+            cluster[0].sql(f"DROP FUNCTION IF EXISTS {function} CASCADE")
         for (sequence,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'sequence'"):
             cluster[0].sql(f'DROP SEQUENCE "{sequence}" CASCADE')
         for kind, name in cluster[0].sql("SELECT kind, name FROM pg_definitions WHERE kind IN ('type', 'domain')"):

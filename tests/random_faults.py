@@ -1,11 +1,13 @@
 """python tests/random_faults.py FOLDER [--seed S] [--seconds N] [--nodes N] [--copies C] [--workers W] [--rows-per-s R]
-                                     [--network] [--memory-mib M] [--everything]
+                                     [--network] [--memory-mib M] [--everything | --combined]
 
 Breaks a local cluster in ways drawn from a seed while its state grows, and checks the record against every promise.
 Each scenario stays within the documented budget, and ends with all nodes started. FOLDER keeps the record and the logs.
 With --network each node has a network namespace of its own, and links are cut and delayed too.
 With --memory-mib one client keeps asking for more than that, and no node may pass it.
 With --everything the state outgrows that memory instead, beside sources, sinks, changing tables, backups and upgrades.
+With --combined there are also recursion, closed windows and upstream migrations, in three zones. It begins with a join, a drain
+and the loss of a zone. Only a cluster of three outgrows its memory, since six would take minutes to fill.
 """
 
 import argparse
@@ -22,6 +24,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from audit.lingering import PRODUCER_IDLE_S
 from harness import Cluster, builds
+from harness.combined import CombinedAudit
 from harness.everything import FullAudit
 from harness.faults import Audit, damage, files, pausing, saved, tear, with_slow_disk_switch
 from harness.network import INSIDE, UNSHARE, Network
@@ -75,16 +78,22 @@ class Schedule:
         if isinstance(self.run, FullAudit):
             scenarios += [self.failures_in_an_upgrade, self.failures_on_both_sides, self.failure_in_a_reload]
         until = time.monotonic() + seconds
+        if isinstance(self.run, CombinedAudit):
+            for scenario in self.random.sample([self.a_new_node_comes_and_goes, self.a_zone_is_lost], 2):
+                self.play_one(scenario)
         while True:
             for scenario in self.random.sample(scenarios, len(scenarios)):
                 if time.monotonic() > until:
                     return
-                print(f"{self.run.recorder.record.now():.1f} {scenario.__name__}", flush=True)
-                scenario()
-                self.counts[scenario.__name__] += 1
-                self.run.serve(self.random.uniform(0, 2))
-                if self.memory_mib:
-                    assert all(node.peak_memory_bytes() <= self.memory_mib << 20 for node in self.nodes)
+                self.play_one(scenario)
+
+    def play_one(self, scenario):
+        print(f"{self.run.recorder.record.now():.1f} {scenario.__name__}", flush=True)
+        scenario()
+        self.counts[scenario.__name__] += 1
+        self.run.serve(self.random.uniform(0, 2))
+        if self.memory_mib:
+            assert all(node.peak_memory_bytes() <= self.memory_mib << 20 for node in self.nodes)
 
     def wait_up_to(self, seconds):
         time.sleep(self.random.uniform(0, seconds))
@@ -240,19 +249,53 @@ class Schedule:
         self.interrupt(self.random.choice(self.nodes))
         self.until_repaired()
 
-    def all_fail_as_a_new_node_comes_and_goes(self):
+    def add_node(self):
         self.run.recorder.fault("add a node")
         new = self.run.cluster.add_node()
         if new.binary != self.nodes[0].binary:
             new.binary = self.nodes[0].binary
             new.restart()
         self.run.recorder.add_node(new.address)
+        return new
+
+    def a_new_node_comes_and_goes(self):
+        """Nothing fails, so shards move as planned."""
+        new = self.add_node()
+        self.run.cluster.wait_settled()
+        self.run.serve(2)
+        self.remove_node(new, self.begin_drain(new, self.nodes[0]))
+
+    def a_zone_is_lost(self):
+        """It falls silent or is cut off, and comes back without its disks."""
+        self.until_repaired()
+        self.run.cluster.wait_settled()
+        assert self.nodes[0].status()["shards_in_one_zone"] == 0
+        zones = dict(zip(self.nodes, self.run.cluster.zones))
+        lost = zones[self.any_node()]
+        victims = [node for node in self.nodes if zones[node] == lost]
+        if self.network and self.random.random() < 0.5:
+            self.run.recorder.fault(f"cut zone {lost}")
+            self.network.cut(victims, self.run.others(*victims))
+        else:
+            self.run.do("pause", *victims)
+        self.run.serve(2)
+        self.run.do("wipe", *victims)
+        if self.network:
+            self.heal()
+        self.run.serve(2)
+        self.start_with_bad_disks(victims)
+
+    def all_fail_as_a_new_node_comes_and_goes(self):
+        new = self.add_node()
         self.wait_up_to(3)
         self.all_fail()
         self.until_repaired()
         drain = self.begin_drain(new, self.nodes[0])
         self.wait_up_to(1.5)
         self.all_fail()
+        self.remove_node(new, drain)
+
+    def remove_node(self, new, drain):
         assert drain.wait(DRAIN_S) == 0
         self.run.do("wipe", new)
         self.run.recorder.remove_node(new.address)
@@ -340,10 +383,14 @@ class Schedule:
             self.wait_up_to(1.5)
 
     def failures_in_an_upgrade(self):
-        """One while the builds are mixed, and one about when the version is raised. Later turns only restart each node."""
+        """One while the builds are mixed, and one about when the version is raised. Later turns only restart each node.
+
+        A release build has no next version, so only the build's name changes.
+        """
         binary = self.run.cluster.dir.resolve() / "other-build"
+        rehearses = builds.can_rehearse()
         if not binary.exists():
-            builds.with_next_version(binary)
+            (builds.with_next_version if rehearses else builds.of_other_source)(binary)
         for index, node in enumerate(self.random.sample(self.nodes, len(self.nodes))):
             self.run.repaired()
             self.run.recorder.fault(f"upgrade {node.address}")
@@ -354,7 +401,8 @@ class Schedule:
                 self.wait_up_to(3)
                 self.interrupt(self.any_node())
         self.run.repaired()
-        self.run.await_upgraded_views()
+        if rehearses:
+            self.run.await_upgraded_views()
 
     def failures_on_both_sides(self):
         """Of the sources and the sinks."""
@@ -419,6 +467,7 @@ def main():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--network", action="store_true")
     parser.add_argument("--everything", action="store_true")
+    parser.add_argument("--combined", action="store_true")
     parser.add_argument("--memory-mib", type=int)
     arguments = parser.parse_args()
     if arguments.network and INSIDE not in os.environ:
@@ -426,14 +475,20 @@ def main():
 
     network = Network() if arguments.network else None
     flags = ["--copies", arguments.copies, "--producer-idle-seconds", PRODUCER_IDLE_S, "--insecure"]
+    arguments.everything |= arguments.combined
     if arguments.everything:
         arguments.memory_mib = arguments.memory_mib or SPILLING_MIB
     if arguments.memory_mib:
         flags += ["--memory", f"{arguments.memory_mib}MiB"]
-    cluster = Cluster(arguments.folder, arguments.nodes, arguments.workers, flags=flags, network=network)
+    zones = "abc" * arguments.nodes if arguments.combined else ""
+    cluster = Cluster(arguments.folder, arguments.nodes, arguments.workers, flags=flags, network=network, zones=zones)
     try:
         setting = cluster.wait_ready(), arguments.seed
-        with FullAudit(*setting, arguments.rows_per_s) if arguments.everything else Audit(*setting) as run:
+        if arguments.combined:
+            run = CombinedAudit(*setting, arguments.rows_per_s, spills=arguments.nodes == 3)
+        else:
+            run = FullAudit(*setting, arguments.rows_per_s) if arguments.everything else Audit(*setting)
+        with run:
             run.recorder.add_lingering_clients()
             if not arguments.everything:
                 run.recorder.add_clients_for_long_runs(arguments.rows_per_s)

@@ -292,7 +292,7 @@ def check(node, postgres, seed):
     draws, schema, counts, history = Draws(seed), f"seed{seed}", collections.Counter(schedules=1), []
     scripts = [[draws.transaction() for _ in range(draws.random.randint(2, 3))] for _ in range(2 + seed % 3)]
     padded = range(100, 800, 100) if seed % SEEDS_A_PADDED_ONE == 0 else []
-    options = {"options": f"-c search_path={schema} -c statement_timeout=0", "prepare_threshold": None}
+    options = {"options": f"-c search_path={schema}", "prepare_threshold": None}
     try:
         with contextlib.ExitStack() as stack:
             node.sql(f"CREATE SCHEMA {schema}")

@@ -107,7 +107,6 @@ def verdict(ours: Answer, theirs: Answer) -> tuple[int, str]:
 
 
 def compare(ours: Connection, theirs: Connection, script: Path) -> None:
-    theirs.must("ALTER ROLE postgres SET statement_timeout = 0")
     theirs.must("SET statement_timeout = '10s'; SET session_replication_role = replica; SELECT setseed(0)")
     load(theirs, script)
     errors, kinds = load(ours, script), dict(theirs.must(RELATIONS))

@@ -20,4 +20,6 @@
 The leader's own disk says nothing once the quick node leads. And an answer that takes over 2 s never counts, however long the leader waits. That limit
 [keeps quorums safe against old disks](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md).
 
+**Since then,** that fix proved to hold in only three runs of four, and [both limits have been mended](../1130-why-did-slow-disks-end-terms.md).
+
 **Test:** `tests/failures/test_slow_disks.py`, `test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second`.

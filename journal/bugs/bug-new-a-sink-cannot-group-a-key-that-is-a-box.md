@@ -6,8 +6,9 @@
 
 **Cause:** [The search for equal keys](bug-new-a-sink-overwrote-a-row-with-an-equal-key.md) uses `GROUP BY`. A `box` has `=`, but can't be grouped.
 
-**Fix:** None. A join on `=` would need a second form for keys with NULLs, and there was no time to test one. We kept the search, since without it rows are overwritten in silence.
+**Fix:** For the five geometric types that have only `=`, the search joins the changes with themselves, on `=` or on equal texts. The second is how keys with NULLs are matched.
+Other keys are still grouped, since a temporary table has no statistics, and the join could try all pairs.
 
-**Test:** `tests/known_bugs/test_sink_box_key.py`, which is expected to fail.
+**Test:** `tests/connectors/test_postgres_sink.py`.
 
-**Cost:** None yet.
+**Cost:** A second form of one query. It tries all pairs of a time's updates, as the updates of such a key already did.

@@ -16,4 +16,6 @@ At first such a write was always staged, which takes its whole table. A model th
 
 **Cost:** A write to such a table first asks the workers, which was not timed. The table's other writers wait for a staged one.
 
-**Still open:** Beside such a transaction the bug remains, as `tests/known_bugs/test_held_rows.py` shows. The rest is read from the code. A row counts as the average of its chunk, so rows of under 512 KiB among many small ones are underestimated. A node that owns none of the rows sees nothing. A source's one write is not staged for this.
+**Since then:** [All owners are asked](../1070-who-knows-what-a-write-replaces.md), and such a write is staged beside other keys' locks, and for a source too.
+
+**Still open:** Read from the code: a row counts as the average of its chunk, so rows of under 512 KiB among many small ones are underestimated.

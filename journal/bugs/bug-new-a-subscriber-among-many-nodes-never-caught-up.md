@@ -10,6 +10,6 @@ What changed meanwhile then did not fit either. On one machine with 40 nodes, a 
 **Fix:** Changes are [pushed](../950-how-are-changes-pushed-to-subscribers.md), and a new generation goes on from where each interest stood, so a failure sends nobody to fetch.
 A subscriber that is behind, merging or not, [fetches from all owners at once, through relays](../951-how-does-a-subscriber-catch-up.md), while later ticks wait for it on its node. That replaced a first fix, which polled for stretches of ticks.
 
-**Test:** `tests/subscriptions/test_lagging_subscribers.py`, and the simulation, whose fetches take up to two relays. They show the path. The lag without end needs hundreds of machines, so it was neither reproduced nor seen to be gone.
+**Test:** `tests/subscriptions/test_lagging_subscribers.py`, and the simulation, whose fetches take up to two relays. They show the path. The lag without end needs hundreds of machines, so it was never reproduced. [A later run of 1,000 nodes](../1162-are-a-thousand-workers-fresh.md) did not have it.
 
 **Cost:** Above sixteen owners, fetched changes cross the network two or three times.

@@ -12,4 +12,6 @@
 
 **Cost:** A view that explodes may use up its allowance on disk before it is emptied.
 
-**Still open:** A stretch hands on the rows that were its last at any time that it replays. If each tick has appended one row, that is all of them: with rows of 2 MiB its size went 1, 2, 4, 8, 14, 28. A build replays the last seconds, and a recovery those since the checkpoint. A fix must cut a pass by time too, and was not tried. `tests/known_bugs/test_held_rows.py` shows it.
+**Since then:** A stretch handed on the rows that were its last at any time that it replayed. If each tick had appended one row, that was all of them: with rows of 2 MiB its size went 1, 2, 4, 8, 14, 28. [Such a span is now cut](../1072-what-may-a-build-hold.md#large-rows-that-came-one-at-a-time).
+
+**Still open:** That is not always enough. With a release build on busy cores, `tests/known_bugs/test_held_rows.py` failed 2 runs of 7. The cause was not traced.

@@ -16,4 +16,4 @@ So did one that deleted 44 MiB with 86 MB free. Replaced rows that fit in the ro
 
 **Cost:** Such a batch is refused with `RESOURCE_EXHAUSTED`, and must be sent in smaller ones. A source retries it until there is room.
 
-**Still open:** Read from the code: the estimate is too low for large rows among many small ones. It is nothing on a node that owns none of the rows, or whose workers take over 2 s to answer.
+**Still open:** Read from the code: the estimate is too low for large rows among many small ones. It leaves out [an owner](../1070-who-knows-what-a-write-replaces.md) that takes over 2 s to answer.

@@ -6,8 +6,8 @@
 
 **Cause:** `Quota::fits_disks` lets each node give all the spare room to one tick's deletes, since deletes are the way out of a full disk.
 
-**Fix:** None. To divide the room among the nodes would refuse deletes that fit, which [an earlier fix](bug-new-deletes-by-key-overflow-a-full-disk.md) had to undo. The nodes would have to agree on it, and there was no time for that.
+**Fix:** A node [books](../1070-who-knows-what-a-write-replaces.md#the-disks-last-room) what it needs beyond its share. To divide the room among the nodes would refuse deletes that fit, which [an earlier fix](bug-new-deletes-by-key-overflow-a-full-disk.md) had to undo.
 
-**Test:** `tests/known_bugs/test_deletes_through_several_nodes.py`, which is expected to fail.
+**Test:** `tests/disks/test_shared_room.py`.
 
-**Cost:** None yet.
+**Cost:** Near a full disk a large delete takes two more ticks, and waits for those that were booked before it.

@@ -40,4 +40,4 @@ We guessed that the leader resigns because its own disk is the first to be repor
 asks for five writes in a row, since a single one is sometimes lucky.
 
 **Since then,** a disk is [tested only while its node waits](../861-when-is-a-slow-node-as-bad-as-a-dead-one.md), and a leader resigns for its disk only if that is three times as slow as the others'.
-The limit on a voter's answer is as it was, so an election among such disks still fails.
+The limit on a voter's answer is as it was, but a candidate now asks again, so [an election among such disks succeeds](../1130-why-did-slow-disks-end-terms.md). What remains is the writes' deadline.

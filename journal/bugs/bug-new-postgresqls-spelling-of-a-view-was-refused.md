@@ -8,7 +8,7 @@
 
 **Fix:** The binder takes those three for what they stand for. We first suspected our own printer, but some 140 forms all came back whole from a restart, a backup, a dump and pg_dump.
 
-**Still open:** PostgreSQL prints `FETCH FIRST (1) ROWS WITH TIES`, whose parentheses the parser refuses. We have not tried to rewrite them, since nodes of the last release must be able to parse a saved definition too.
+PostgreSQL also prints `FETCH FIRST (1) ROWS WITH TIES`, whose parentheses the parser refuses. The count is parsed as a `LIMIT`, and then put back. That had to wait for a release which stops all nodes, since each must parse a saved definition.
 
 **Test:** `tests/schemas/test_printed_syntax.py`.
 

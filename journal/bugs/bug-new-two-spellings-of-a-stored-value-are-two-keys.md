@@ -11,4 +11,4 @@ We weighed parsing the types. There are 35, and a stored row in another spelling
 
 **Test:** `tests/queries/test_spellings_of_stored_types.py`
 
-**Cost:** A materialized view of a source's column is not known to be printed, so grouping that needs the cast. A table or view that was saved or dumped keeps going by the text, as its release's manual said.
+**Cost:** A materialized view of a source's column is not known to be printed, so grouping that needs the cast. A key that was saved or dumped keeps going by the text, as its release's manual said. Such a view [can't be read](../1136-which-caveats-still-hid-a-wrong-result.md).

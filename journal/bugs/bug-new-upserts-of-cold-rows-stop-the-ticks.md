@@ -16,4 +16,6 @@ To let requests wait for a slow tick would still have stopped every other table.
 
 **Cost:** A write of over 16 rows to a table that is partly on disk first asks the workers, and makes up to eight more reads for each. The table's other writers wait while a write is staged.
 
-**Still open:** Only the disk of the node that takes the write is timed, and a write whose timing is too low is not staged. One such took 11.9 s on a simulated slow disk. A source's one write is not staged for this, nor is any while another transaction has locked some of the table's keys, as `tests/known_bugs/test_cold_upserts.py` shows.
+**Since then:** [Each owner times its own disk](../1070-who-knows-what-a-write-replaces.md), and a write is also staged for a source, and beside a transaction's locks.
+
+**Still open:** A write whose timing is too low is not staged. One such took 11.9 s on a simulated slow disk.

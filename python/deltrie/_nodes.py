@@ -1,8 +1,9 @@
-"""A connection to one node at a time, which moves to the next when that one fails, and can go back to the first."""
+"""A connection to one node at a time, which moves to the next when that one fails or is crowded, and can go back to the first."""
 
 import contextlib
 import dataclasses
 import json
+import random
 import re
 import threading
 import time
@@ -32,6 +33,8 @@ _RETRY_PAUSE_S = 0.1
 _ASK_HOME_S = 1
 # Changing nodes delays a producer's batches by a tick or two, so it is not done often for a node that fails it again.
 _RETURN_SPACING_S = 10
+# A node stays crowded for at least this long, so one that has been left for that is not tried sooner.
+_CROWDED_FOR_S = 60
 
 
 @dataclasses.dataclass(frozen=True)
@@ -57,6 +60,7 @@ class Nodes:
         self._home = first
         self._has_seen_home = threading.Event()
         self._next_question = 0.0
+        self._crowded_until: dict[int, float] = {}
         self.position = first
         self.options = flight.FlightCallOptions(headers=settings.headers)
 
@@ -86,8 +90,24 @@ class Nodes:
             self._failing_since = None
             raise failure
 
+    def note_crowded(self) -> None:
+        self._crowded_until[self.position % len(self._settings.locations)] = time.monotonic() + _CROWDED_FOR_S
+
+    def less_crowded(self) -> list[int]:
+        """The nodes that would be better than this one, if it has lately said that it is crowded."""
+        count, now = len(self._settings.locations), time.monotonic()
+        if self._crowded_until.get(self.position % count, now) <= now:
+            return []
+        return [node for node in range(count) if self._crowded_until.get(node, now) <= now]
+
+    def leave_if_crowded(self) -> None:
+        if choices := self.less_crowded():
+            self.close()
+            self.position = random.SystemRandom().choice(choices)
+            self._has_seen_home = threading.Event()
+
     def sees_home(self, producer: str) -> bool:
-        """Whether the first node, having been left, has since given a producer's last number. Only a member can.
+        """Whether the first node, having been left, has since given a producer's last number, and is not crowded.
 
         It never waits: the question is asked on another thread, if one is due.
         """
@@ -103,13 +123,16 @@ class Nodes:
         has_seen_home = self._has_seen_home
         with contextlib.closing(Nodes(self._settings, self._home)) as home, contextlib.suppress(Error), translated():
             home.options = flight.FlightCallOptions(headers=self._settings.headers, timeout=_ASK_HOME_S)
-            home.act(home.client(), "producer", {"producer": producer})
-            has_seen_home.set()
+            if home.act(home.client(), "producer", {"producer": producer}).get("crowded"):
+                self._next_question = time.monotonic() + _RETURN_SPACING_S
+            else:
+                has_seen_home.set()
 
     def go_home_if_seen(self) -> None:
         if self._has_seen_home.is_set():
             self.close()
             self.position, self._has_seen_home = self._home, threading.Event()
+            self._crowded_until.pop(self._home, None)
             self._next_question = time.monotonic() + _RETURN_SPACING_S
 
     def anywhere(self, request: Callable[[flight.FlightClient], T]) -> T:

@@ -1,7 +1,8 @@
 """A producer that outlives any node.
 
 Each batch is numbered once, and kept until it is acknowledged. When a stream fails, the others go to another node under
-the same numbers, so each takes effect exactly once. It goes back to its first node once that serves again.
+the same numbers, so each takes effect exactly once. It also leaves a node that says that it is crowded, and goes
+back to its first node once that serves again.
 
 It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from a node that
 was only paused. The cluster knows such a stream by its instance.
@@ -173,7 +174,7 @@ class Producer:
             return None if self._is_closed else self._unanswered[0].schema
 
     def _stream(self, schema: pa.Schema) -> None:
-        """Sends batches until one has other columns, its first node is back or it is closed, and waits for their answers."""
+        """Sends batches until one has other columns, another node is better or it is closed, and waits for their answers."""
         descriptor = flight.FlightDescriptor.for_command(encode(self._command))
         writer, answers = self._nodes.client().do_put(descriptor, schema, self._nodes.options)
         sent, first_new = self.saved, self._last_sent + 1
@@ -182,7 +183,7 @@ class Producer:
         try:
             while (batch := self._batch_after(sent)) is not None and batch.schema.equals(schema):
                 # Only with a batch in hand: an idle producer keeps its stream, by which it hears of a successor.
-                if self._nodes.sees_home(self._command["producer"]):
+                if self._nodes.sees_home(self._command["producer"]) or self._nodes.less_crowded():
                     break
                 sent += 1
                 self._last_sent = max(self._last_sent, sent)
@@ -199,6 +200,7 @@ class Producer:
         if self.saved < sent:
             raise Unavailable("UNAVAILABLE", "a node ended a producer's stream")
         self._nodes.go_home_if_seen()
+        self._nodes.leave_if_crowded()
 
     def _is_over(self) -> bool:
         return self._is_closed or self._has_stream_ended
@@ -218,6 +220,8 @@ class Producer:
                     self._stop(Superseded("ABORTED", f"another producer of this name has saved batch {first_new}"))
                     break
                 self._nodes.note_progress()
+                if acknowledgement.get("crowded"):
+                    self._nodes.note_crowded()
                 # Later streams mean the same columns, whatever is renamed.
                 self._command.setdefault("names_at", acknowledgement.get("names_at", acknowledgement["time"]))
                 self._command.setdefault("later_names", {}).update(acknowledgement.get("later_names", {}))

@@ -43,9 +43,12 @@ def follow(
                             yield changes
             except Unavailable as failure:
                 nodes.move_on(failure)
+            else:
+                nodes.leave_if_crowded()
 
 
 def _complete_times(nodes: Nodes, ticket: flight.Ticket) -> Generator[Changes, None, None]:
+    """Ends without an error only if another node is better."""
     with translated():
         stream = nodes.client().do_get(ticket, nodes.options)
         try:
@@ -57,6 +60,10 @@ def _complete_times(nodes: Nodes, ticket: flight.Ticket) -> Generator[Changes, N
                     rows = pa.Table.from_batches(batches).replace_schema_metadata()
                     yield Changes(label["time"], rows, label["token"])
                     batches = []
+                    if label.get("crowded"):
+                        nodes.note_crowded()
+                        if nodes.less_crowded():
+                            return
         finally:
             stream.cancel()
     raise Unavailable("UNAVAILABLE", "a node ended a subscription")

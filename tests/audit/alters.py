@@ -41,9 +41,9 @@ class Alterer(Administrator):
 
     def step(self):
         self.version += 1
-        self.record.add("replacing", self.name, version=self.version)
+        self.record.add("replacing", self.name, meaning=MEANING, version=self.version)
         if all(map(self.change_tables, steps(self.version))):
-            self.record.add("replaced", self.name, version=self.version, outcome="committed")
+            self.record.add("replaced", self.name, meaning=MEANING, version=self.version, outcome="committed")
             for table in parcels.TABLES:
                 self.change_tables(f"ALTER TABLE {table} DROP COLUMN IF EXISTS added_{self.version - 1}")
 
@@ -59,17 +59,21 @@ def switches_at_one_time(readings):
             last_version = version
 
 
-def a_view_is_replaced_at_one_time(history):
-    """That is after it was asked for, and before it was confirmed."""
-    sent = [event["end"] for event in history.of("replacing")]
-    confirmed = [event["end"] for event in history.of("replaced")]
-    yield from switches_at_one_time(history.readings(MEANING))
-    for event, rows in history.readings(MEANING):
+def replaced_at_one_time(history, meaning):
+    sent = [event["end"] for event in history.of("replacing") if event["meaning"] == meaning]
+    confirmed = [event["end"] for event in history.of("replaced") if event["meaning"] == meaning]
+    yield from switches_at_one_time(history.readings(meaning))
+    for event, rows in history.readings(meaning):
         for version in {row[0] for row in rows}:
             if version > bisect.bisect_left(sent, event["end"]):
                 yield event, f"nobody had asked for version {version}"
             if history.is_of_the_present(event) and version < bisect.bisect_left(confirmed, began(event)):
                 yield event, f"version {version} had been replaced"
+
+
+def a_view_is_replaced_at_one_time(history):
+    """That is after it was asked for, and before it was confirmed."""
+    return replaced_at_one_time(history, MEANING)
 
 
 def an_upgrade_changes_a_view_at_one_time(history):

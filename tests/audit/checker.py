@@ -5,10 +5,10 @@ import dataclasses
 import itertools
 import json
 
-from . import alters, commands, keys, lists, liveness, lookups, safety, sinks, sources
+from . import alters, commands, event_time, keys, lists, liveness, lookups, migrations, routes, safety, sinks, sources
 from .history import History
 
-PARTS = safety, keys, lookups, lists, alters, sources, sinks, commands, liveness
+PARTS = safety, keys, lookups, lists, alters, routes, event_time, sources, migrations, sinks, commands, liveness
 CHECKS = [each for part in PARTS for each in part.CHECKS]
 REPORTED_FOR_EACH_CHECK = 5
 
@@ -53,6 +53,7 @@ def summarize(events):
         "appends": dict(collections.Counter(each["outcome"] for each in history.of("append"))),
         "views replaced": len(history.of("replaced")),
         "writes for sources": len(history.of("upstream")),
+        "upstream migrations": sum(bool(each.get("migration")) for each in history.of("upstream")),
         "sinks' times": sum("sink" in event or "announced" in event for event in seen),
         "backups and dumps": len(history.of("backup")),
         "restores": len({event["time"] for event in history.of("restored")}),

@@ -10,9 +10,9 @@ import re
 import shutil
 import subprocess
 
-from pyarrow import flight
+from pyarrow import ArrowException, flight
 
-from . import workload
+from . import migrations, workload
 from .client import rows_of, ticket
 from .liveness import SERVICE_S
 from .writers import Administrator
@@ -43,10 +43,13 @@ class Operator(Administrator):
             if seconds == COMMAND_S:
                 self.record.add("error", self.name, action="command", status="hung", message=arguments[0])
             return None
-        if done.returncode:
+        if done.returncode and not self.excuses(done.stderr):
             status = f"exit {done.returncode}"
             self.record.add("error", self.name, start=self.start_s, action="command", status=status, message=done.stderr[-400:])
         return None if done.returncode else done.stdout + done.stderr
+
+    def excuses(self, _message):
+        return False
 
     def has_saved(self, time, *arguments):
         self.saved[time] = arguments
@@ -76,7 +79,31 @@ class Dumper(Operator):
             self.has_saved(json.loads((dump / "dump.json").read_text())["time"], "load", dump)
         else:
             shutil.rmtree(dump, ignore_errors=True)
-        self.stopping.wait(self.random.uniform(30, 90) if self.saved else 1)
+        self.stopping.wait(self.random.uniform(30, 90) if self.is_content() else 1)
+
+    def is_content(self):
+        return bool(self.saved)
+
+
+class DumperBesideMigrations(Dumper):
+    """A source's migration ends a dump, or keeps it from beginning. Migrations then wait while `overtaken` is set."""
+
+    def __init__(self, *arguments, overtaken):
+        super().__init__(*arguments)
+        self.overtaken = overtaken
+
+    def command(self, *arguments):
+        self.is_excused = False
+        output = super().command(*arguments)
+        self.overtaken.set() if self.is_excused else self.overtaken.clear()
+        return output
+
+    def is_content(self):
+        return super().is_content() and not self.is_excused
+
+    def excuses(self, message):
+        self.is_excused = bool(re.search("a table was created or dropped|can't be read together with|cannot dump shop", message))
+        return self.is_excused
 
 
 class Loader(Operator):
@@ -102,8 +129,15 @@ def record_restored(record, nodes, node, time, questions):
     with nodes.flight(node) as client:
         for sql, meaning in questions.items():
             # The new cluster has its own clock.
-            if "{time}" not in meaning:
+            if "{time}" in meaning:
+                continue
+            try:
                 rows = rows_of(client.do_get(ticket(sql=sql), nodes.call(SERVICE_S)).read_all())
+            except ArrowException as error:
+                # A table that was behind stays so, since its source is paused.
+                if not migrations.is_behind(sql, str(error)):
+                    raise
+            else:
                 record.add("answer", "restored", start=record.now(), sql=sql, meaning=meaning, time=time, as_of=time, rows=rows)
         for producer in workload.PRODUCERS:
             (reply,) = client.do_action(flight.Action("producer", json.dumps({"producer": producer}).encode()))

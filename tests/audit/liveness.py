@@ -16,6 +16,10 @@ DELIVERY_S = 2
 RESUME_BEHIND_MS, RESUME_S = 2_000, 15
 # A cold start is the slowest recovery, and is promised within a minute.
 SERVICE_S = 60
+# A statement gives up after this long in a lock's queue, if slow ticks have held the queue up.
+SLOW_QUEUE_S = 11
+# The wait for the beat, and a tick of a quarter of a second.
+SLOW_ACK_S = 0.5
 
 # A command that gives up exits with 1, whatever the cause.
 OUTAGES = {"UNAVAILABLE", "57P03", "40003", "exit 1"}
@@ -63,15 +67,23 @@ def no_request_hangs(history):
                     yield event, f"it waited {waited_s:.1f} s on a node that ran, not counting pauses"
 
 
+def has_queued_behind_slow_ticks(history, error):
+    """Whether it says so, has waited as long as the manual says, and producers saw slow ticks for half of that time."""
+    acks = [ack for ack in history.of("ack") if error["start"] <= ack["end"] <= error["end"]]
+    slow_s = sum(wait for ack in acks if (wait := ack["end"] - ack["start"]) >= SLOW_ACK_S)
+    has_waited = error["end"] - error["start"] >= SLOW_QUEUE_S
+    return "other transactions' locks" in error.get("message", "") and has_waited and slow_s >= SLOW_QUEUE_S / 2
+
+
 def refusals_need_a_failure(history):
-    """Nothing is refused as unavailable unless there is some sign of a failure within 15 s of it."""
+    """Nothing is refused as unavailable without a sign of a failure within 15 s of it, or a queue behind slow ticks."""
     statuses = history.of("status")
     signs = [now for last, now in itertools.pairwise(statuses) if now["generation"] != last["generation"]]
     signs += [status for status in statuses if not status["ready"]]
     signs += [pulse for pulse in history.of("pulse") if not pulse["alive"]] + history.of("fault")
     moments = [*sorted(sign["end"] for sign in signs), math.inf]
     for error in history.of("error"):
-        if error["status"] in OUTAGES:
+        if error["status"] in OUTAGES and not has_queued_behind_slow_ticks(history, error):
             if moments[bisect.bisect_left(moments, error["start"] - WAIT_S)] > error["end"] + WAIT_S:
                 yield error, "nothing had failed"
 

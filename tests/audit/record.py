@@ -16,11 +16,11 @@ are seconds on the recorder's own monotonic clock; `time` is always a time of th
     lookup        of a counter or a claim: table, key, value
     probe         a prepared lookup of the counter rows: rows
     append        a transaction on two lists: number, keys, begin, looks, outcome
-    replacing     a view is about to be replaced: version. It is `replaced` once that is confirmed
-    upstream      a write for a source, before it takes effect: moved for PostgreSQL, or part and last for Kafka
+    replacing     a view or a function is about to be replaced: meaning, version. It is `replaced` once that is confirmed
+    upstream      a write for a source, before it takes effect: moved or states and migration for PostgreSQL, or part and last for Kafka
     backup        a backup or a dump that is whole: time
     restored      a producer's last number in a cluster that was restored: time, producer, seq
-    met           the first sign of spilling, of tails or of the short path: what
+    met           the first sign of a mechanism that answers don't show, such as spilling: what
     waited        a slow SQL statement that succeeded: sql
     error         action, status, message, and after or as_of if the request named a time
     pulse         whether the node's HTTP port answered: alive
@@ -82,4 +82,5 @@ class Record:
 
 def load(path):
     with open(path) as lines:
-        return [json.loads(line) for line in lines]
+        # The last line of a record that is being written may not be whole.
+        return [json.loads(line) for line in lines if line.endswith("\n")]

@@ -10,6 +10,7 @@ from .client import Client
 from .liveness import SERVICE_S
 from .nodes import Nodes
 from .readers import (
+    Follower,
     GreedyReader,
     Historian,
     PostgresSubscriber,
@@ -89,6 +90,14 @@ class Recorder:
         self.readers += clients
         for client in clients:
             client.start()
+
+    def add_questions(self, name, questions, followed, reader=Reader, follower=Follower):
+        """One client asks them, one subscribes to each that is `followed`, and every node is asked them in the end."""
+        shared = self.record, self.nodes, self.seed
+        self.questions |= questions
+        self.add_readers(reader(f"{name}-reader", *shared, questions))
+        for sql in followed:
+            self.add_readers(follower(f"subscriber-{sql.split()[-1]}", *shared, sql, questions[sql]))
 
     def add_clients_for_long_runs(self, rows_per_s):
         """Clients that seldom get through between faults, and one that makes the state grow by `rows_per_s`."""

@@ -3,10 +3,10 @@
 import collections
 import sqlite3
 
-from . import parcels, workload
+from . import event_time, parcels, routes, workload
 
 REMEMBERED_BATCHES = 1024
-UPSERTED_BY = {"prices": "account", "parcels": "id"}
+UPSERTED_BY = {"prices": "account", "parcels": "id", "tariffs": "id"}
 RANDOM_BYTES, EMPTY_NODE_MIB = 4 * 53 / 8, 60
 
 
@@ -20,6 +20,8 @@ class Reference:
             self.db.execute(f"CREATE TABLE {name} ({workload.LOT_COLUMNS if name in workload.LOT_TABLES else columns})")
         for name in parcels.TABLES:
             self.db.execute(f"CREATE TABLE {name} ({parcels.COLUMNS})")
+        for name, columns in (routes.TABLES | {"events": f"{event_time.COLUMNS}, at"}).items():
+            self.db.execute(f"CREATE TABLE {name} ({columns})")
         self.db.execute("ALTER TABLE notes ADD COLUMN n")
         self.run(workload.OPENING)
 

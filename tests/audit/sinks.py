@@ -20,9 +20,9 @@ def definitions(url, topics):
 
 
 class DestinationReader(Client):
-    def __init__(self, name, record, nodes, seed, url):
+    def __init__(self, name, record, nodes, seed, url, table="balances", meaning=workload.VIEWS["balances"]):
         super().__init__(name, record, nodes, seed)
-        self.url = url
+        self.url, self.table, self.meaning = url, table, meaning
         self.time = 0
 
     def step(self):
@@ -35,11 +35,11 @@ class DestinationReader(Client):
                 self.look(connection)
 
     def look(self, connection):
-        rows = connection.execute("SELECT time, b.* FROM deltrie_sinks LEFT JOIN balances b ON true").fetchall()
+        rows = connection.execute(f"SELECT time, b.* FROM deltrie_sinks LEFT JOIN {self.table} b ON true").fetchall()
         if rows and rows[0][0]:
             self.time = rows[0][0]
-            rows = [(account, n, total) for _, account, n, total in rows if n is not None]
-            read = {"sql": "the sink's table", "meaning": workload.VIEWS["balances"], "start": self.record.now()}
+            rows = [(key, n, total) for _, key, n, total in rows if n is not None]
+            read = {"sql": "the sink's table", "meaning": self.meaning, "start": self.record.now()}
             self.record.add("answer", self.name, **read, time=self.time, as_of=self.time, rows=rows, sink=True)
 
 
@@ -58,12 +58,12 @@ def record_topic(record, relation, topic, created_s):
 
 def sinks_say_how_far_they_are(history):
     """A table never goes back, and a progress topic has the number of each time's messages."""
-    latest = 0
+    latest = collections.Counter()
     for event in history.of("answer", "changes"):
         if "sink" in event:
-            if event["time"] < latest:
-                yield event, f"the table had been at {latest}"
-            latest = event["time"]
+            if event["time"] < latest[event["client"]]:
+                yield event, f"the table had been at {latest[event['client']]}"
+            latest[event["client"]] = event["time"]
         if event.get("announced", len(event["rows"])) != len(event["rows"]):
             yield event, f"the topic has {len(event['rows'])} messages of that time"
 

@@ -6,7 +6,7 @@ import os
 import pytest
 from harness import deltrie
 from random_sql import engines, scenario
-from random_sql.trial import CREATE_MOOD, writing
+from random_sql.trial import CREATE_FUNCTIONS, CREATE_MOOD, writing
 
 SEEDS = range(int(os.environ.get("DELTRIE_BACKUP_SEEDS", "3")))
 
@@ -23,7 +23,7 @@ def test_random_views_come_back_after_their_tables_were_altered(start_cluster, t
     old, new = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("old", "new"))
     made = scenario.make(seed, 30)
     with contextlib.closing(engines.connect(old)) as db:
-        for statement in [CREATE_MOOD, *(sql for table in made.tables for sql in table.definitions())]:
+        for statement in [CREATE_MOOD, *CREATE_FUNCTIONS, *(sql for table in made.tables for sql in table.definitions())]:
             db.must(statement)
         db.must(writing(made, made.steps[0]))
         for watch in made.watches:

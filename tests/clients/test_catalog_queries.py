@@ -27,7 +27,6 @@ def alike(cluster):
         closing(engines.connect(cluster[0])) as ours,
         closing(engines.Connection(address)) as theirs,
     ):
-        theirs.must("SET statement_timeout = 0")
         ours.must("SET unenforced_constraints = accept")
         yield differences
 

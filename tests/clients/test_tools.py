@@ -231,6 +231,20 @@ def test_pg_dump_restores_into_postgres_after_renames_and_drops(node):
         assert sorted(postgres.sql(keys)) == expected
 
 
+def test_pg_dump_names_an_extensions_type_where_postgres_finds_it(node):
+    node.sql("""
+        CREATE TABLE people (name TEXT CHECK (name::citext <> 'root')); INSERT INTO people VALUES ('Ada'), ('Bo');
+        CREATE FUNCTION alike(a CITEXT, b CITEXT[] DEFAULT '{ADA}'::citext[]) RETURNS CITEXT RETURN b[1] || a;
+        CREATE VIEW pairs AS SELECT alike(name::citext)::text AS pair FROM people""")
+    script, expected = run(node, program("pg_dump")), [("ADAAda",), ("ADABo",)]
+    node.sql("DROP TABLE people CASCADE; DROP FUNCTION alike")
+    with Upstream(15) as postgres:
+        postgres.sql("CREATE ROLE deltrie; CREATE EXTENSION citext")
+        for database, target in ((node, url(node)), (postgres, postgres.url)):
+            run(node, program("psql", 15), "-X", "-v", "ON_ERROR_STOP=1", target, input=script)
+            assert sorted(database.sql("TABLE pairs")) == expected
+
+
 def test_dbt_builds_again_refreshes_and_documents(node, tmp_path):
     project = shutil.copytree(DRIVERS / "dbt", tmp_path / "dbt")
     require("dbt", (ROOT / "target/dbt/bin/dbt").exists())

@@ -629,3 +629,17 @@ def test_a_new_writer_ends_a_hung_one_whose_user_takes_another_role(start_cluste
         eventually(lambda: server.sql("SELECT pid FROM pg_locks WHERE NOT granted"))
         writer.pause()
     eventually(lambda: server.sql("SELECT * FROM t") == [(1,)], 60)
+
+
+def test_a_key_may_be_a_box_and_two_that_are_equal_there_are_still_noticed(node, server):
+    node.sql("CREATE TABLE t (k TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('(1,1),(0,0)', 1), ('(2,2),(0,0)', 2)")
+    server.sql("CREATE TABLE t (k BOX, n INT)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("UPDATE t SET n = n + 10")
+    assert delivered(node, server, "n") == [(11,), (12,)]
+    # Boxes are equal if their areas are.
+    node.sql("INSERT INTO t VALUES ('(4,1),(0,0)', 3)")
+    wait_delivered(node)
+    node.sql("UPDATE t SET n = n + 10")
+    assert delivered(node, server, "n") == [(13,), (21,), (22,)]

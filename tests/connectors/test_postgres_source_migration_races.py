@@ -108,3 +108,17 @@ def test_an_enum_gets_new_labels_after_it_was_renamed(source):
         source.upstream.sql(change)
         source.check_equal("SELECT k::text, more::text FROM {} ORDER BY t.k")
     assert source.node.sql("SELECT * FROM v") == [(1,)]
+
+
+def test_a_table_that_may_no_longer_be_read_holds_up_the_copy_of_no_other(source):
+    upstream = source.upstream
+    [(user,)] = upstream.sql("SELECT 'reader_' || md5(current_database())")
+    reader = f"CREATE ROLE {user} LOGIN REPLICATION PASSWORD 'x'; GRANT SELECT ON marks, t, u TO {user}"
+    source.publish(f"CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u AS TABLE t; {reader}", "FOR ALL TABLES")
+    url = psycopg.conninfo.make_conninfo(upstream.url, user=user, password="x")
+    source.node.sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{url}', publication = 'p')")
+    rewrites = "ALTER TABLE u ALTER n TYPE bigint USING 3; ALTER TABLE t ALTER n TYPE int USING 2"
+    upstream.sql(f"REVOKE SELECT ON u FROM {user}; {rewrites}")
+    eventually(lambda: source.node.sql("SELECT n FROM shop.t") == [(2,)])
+    upstream.sql(f"GRANT SELECT ON u TO {user}")
+    eventually(lambda: source.node.sql("SELECT n FROM shop.u") == [(3,)])

@@ -233,6 +233,32 @@ def test_a_long_copy_gets_each_change_of_the_meantime_once(start_cluster, key, t
         assert node.sql("SELECT * FROM v") == [(6, 6)]
 
 
+def test_no_dump_or_transaction_has_a_table_that_is_behind_beside_the_others(start_cluster, upstream, tmp_path):
+    use_new_database(upstream)
+    node, other = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("first", "second"))
+    setup = """CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t DEFAULT;
+        CREATE TABLE t2 PARTITION OF t FOR VALUES IN (0); INSERT INTO t VALUES (1, 0)"""
+    source = Following(node, upstream).create(setup, VIA_ROOT)
+    with copy_held_up(source):
+        upstream.sql("UPDATE t1 SET n = 1; INSERT INTO marks (note) VALUES ('beside 1')")
+        eventually(lambda: node.sql("SELECT 1 FROM shop.marks WHERE note = 'beside 1'"))
+        refused = deltrie("dump", tmp_path / "torn", "--at", node.address)
+        assert refused.returncode and '"shop.t" can\'t be read together' in refused.stderr
+        # As pg_dump reads them.
+        for first, second in [("t", "marks"), ("marks", "t")]:
+            with node.connect() as reader:
+                reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE shop.{first}; TABLE shop.{first}")
+                with pytest.raises(Refused, match="can't be read together"):
+                    reader.execute(f"TABLE shop.{second}")
+                reader.execute(f"ROLLBACK; BEGIN; TABLE shop.{first}; TABLE shop.{second}")
+    check_same(source)
+    # A source that stands still as a whole is at one commit.
+    with source.paused():
+        deltrie("dump", tmp_path / "whole", "--at", node.address).check_returncode()
+    deltrie("load", tmp_path / "whole", "--at", other.address).check_returncode()
+    assert other.sql("SELECT n FROM shop.t, shop.marks WHERE note = 'beside 1'") == [(1,)]
+
+
 def test_a_view_that_is_left_behind_outlasts_new_labels_a_restart_and_a_backup(start_cluster, upstream, tmp_path):
     use_new_database(upstream)
     node, other = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("first", "second"))

@@ -80,6 +80,19 @@ def test_they_come_back_from_a_backup_and_from_a_dump(source, start_cluster, tmp
         assert types_of(node, "shop.t") == [ours for *_, ours in STORED]
 
 
+def test_a_view_that_groups_a_sources_stored_type_is_read_for_as_long_as_the_table_is_a_sources(source, start_cluster, tmp_path):
+    source.create("CREATE TABLE t (id int PRIMARY KEY, fee money); INSERT INTO t VALUES (1, '9'), (2, '$9.00')")
+    source.node.sql("CREATE MATERIALIZED VIEW fees AS SELECT DISTINCT fee FROM shop.t; CREATE VIEW above AS SELECT * FROM fees")
+    for command, back, expected in [("backup", "restore", ""), ("dump", "load", 'view "fees" goes by the text')]:
+        node = start_cluster(f"from-{command}", nodes=1, flags=["--copies", 1])[0]
+        deltrie(command, tmp_path / command, "--at", source.node.address).check_returncode()
+        deltrie(back, tmp_path / command, "--at", node.address).check_returncode()
+        if expected:
+            assert expected in refusal(node, "TABLE above")
+        else:
+            assert node.sql("TABLE above") == source.node.sql("TABLE above") == [("$9.00",)]
+
+
 def test_a_column_of_one_extensions_type_does_not_take_anothers(source):
     source.create(f"{TYPES}; CREATE TABLE t (id int PRIMARY KEY, v hstore); INSERT INTO t VALUES (1, 'a=>b')")
     source.upstream.sql("ALTER TABLE t ALTER v TYPE ltree USING 'a.b'")

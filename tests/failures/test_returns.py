@@ -2,7 +2,9 @@
 
 import os
 import re
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import deltrie
 import numpy as np
@@ -108,6 +110,35 @@ def test_a_node_that_returns_has_read_its_shards_before_it_gets_them_all_at_once
     (takeover,) = re.findall(r"took shards over.*", cluster[3].log().removeprefix(earlier_log))
     assert int(re.search(r"preloaded_bytes=(\d+)", takeover)[1]) > 2 * ROWS
     assert shop.status()["generation"] <= before + 4 and not shop.was_recomputed()
+
+
+def test_a_node_that_is_given_shards_under_load_has_no_views_to_catch_up(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("CREATE TABLE t (n BIGINT); CREATE MATERIALIZED VIEW v AS SELECT n % 100, count(*) FROM t GROUP BY 1")
+    is_over = threading.Event()
+
+    def write():
+        with deltrie.connect(cluster[0].address).producer("t", name="p") as producer:
+            batches = 0
+            while not is_over.is_set():
+                producer.send({"n": list(range(100))})
+                producer.flush()
+                batches += 1
+            return batches
+
+    def has_current_views_after_joining():
+        node = cluster.add_node()
+        eventually(lambda: "took shards over" in node.log(), what="a move")
+        return "views_behind_ms=0 " in node.log()
+
+    with ThreadPoolExecutor() as pool:
+        batches = pool.submit(write)
+        try:
+            # An owner that is slow to answer is not waited for. Without its answer, a tail always lacks the last tick.
+            assert any(has_current_views_after_joining() for _ in range(4))
+        finally:
+            is_over.set()
+    assert sorted(cluster[0].sql("SELECT * FROM v")) == [(n, batches.result()) for n in range(100)]
 
 
 def test_a_python_producer_goes_back_to_its_first_node(start_cluster):

@@ -1,5 +1,8 @@
 """Heirs take views over from snapshots, compute only what came after them, and believe none that is stale or damaged."""
 
+import collections
+import contextlib
+import hashlib
 import shutil
 import time
 
@@ -56,6 +59,23 @@ def test_a_takeover_does_not_go_through_the_changes_since_the_checkpoint_again(s
     shop.check()
     # Without tails, each of the views goes through a retraction and an insertion for each row.
     assert sum(work - before[node] for node, work in work_updates().items()) < changed_rows // 2
+    assert not shop.was_recomputed()
+
+
+def test_increments_that_replicas_work_out_are_the_same_as_their_owners_and_are_taken_over(shop):
+    def change_and_see_all_derive():
+        shop.run("UPDATE orders SET cents = (cents + 7) % 1000 WHERE id % 20 = 0")
+        return all(node["derived_bytes"] for node in shop.status()["nodes"])
+
+    eventually(change_and_see_all_derive, seconds=120, what="increments that every node works out")
+    copies = collections.defaultdict(set)
+    for path in (path for node in shop.cluster.nodes for path in files(node, "tables/*.snapshot")):
+        with contextlib.suppress(FileNotFoundError):
+            copies[path.stem.partition("-")[2]].add(hashlib.sha256(path.read_bytes()).digest())
+    assert copies and all(len(digests) <= 1 for digests in copies.values())
+    shop.cluster[3].kill()
+    shop.cluster.wait_settled()
+    shop.check()
     assert not shop.was_recomputed()
 
 

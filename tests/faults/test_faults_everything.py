@@ -6,7 +6,7 @@ import audit
 import pytest
 from audit import lists, parcels, sources
 from audit.history import History
-from harness import forgeries
+from harness import combined_forgeries, forgeries
 from harness.everything import FullAudit
 from harness.forgeries import last_answer, pick
 from random_faults import SPILLING_MIB, Schedule
@@ -201,7 +201,7 @@ def a_restored_producer_would_skip_a_batch(events):
 
 
 def test_every_check_has_a_forgery():
-    assert {*FORGERIES.values(), *forgeries.FORGERIES.values()} == CHECKS.keys()
+    assert {*FORGERIES.values(), *forgeries.FORGERIES.values(), *combined_forgeries.FORGERIES.values()} == CHECKS.keys()
 
 
 @pytest.mark.timeout(900)

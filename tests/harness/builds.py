@@ -6,6 +6,8 @@ from pathlib import Path
 
 from .cluster import BINARY, ROOT, Node
 
+REHEARSAL = b"rehearses the next version: "
+
 
 def patched(path: Path, *changes: tuple[bytes, bytes]) -> Path:
     program = BINARY.read_bytes()
@@ -34,9 +36,13 @@ def install(node: Node, program: Path) -> None:
         node.flags.append(f"--upgrade={name_of(BINARY)},{name_of(program)}")
 
 
+def can_rehearse() -> bool:
+    return REHEARSAL + b"0" in BINARY.read_bytes()
+
+
 def with_next_version(path: Path) -> Path:
     """It also has a later cluster version, in which `initcap` gives capitals only. No release build can be made so."""
-    return of_other_source(path, (b"rehearses the next version: 0", b"rehearses the next version: 1"))
+    return of_other_source(path, (REHEARSAL + b"0", REHEARSAL + b"1"))
 
 
 def with_other_zone_data(path: Path) -> Path:

@@ -220,11 +220,14 @@ class Node:
 class Cluster:
     """Starts `nodes` nodes, by default each its own machine. `flags` go to every node.
 
+    With `zones`, node N is in the zone whose name is its Nth letter.
     With a `Network`, each node has an address of its own in it. Without `init`, founding it is left to the caller.
     """
 
-    def __init__(self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None, network=None, init=True):
-        self.expect = nodes if init else None
+    def __init__(
+        self, dir, nodes=3, workers=2, machines=None, flags=(), credentials=None, network=None, init=True, zones=""
+    ):
+        self.expect, self.zones = nodes if init else None, zones
         self.dir, self.credentials, self.network, self.nodes = dir, credentials, network, []
         dir.mkdir(parents=True, exist_ok=True)
         self.ports = Ports(PORTS_PER_NODE * (nodes + 8))
@@ -245,6 +248,7 @@ class Cluster:
     def add_node(self, machine=None, prefix=()):
         index = len(self.nodes)
         flags = [*self.flags, "--machine", machine or f"m{index}"]
+        flags += ["--zone", self.zones[index]] if index < len(self.zones) else []
         prefix = self.network.plug_in(index) if self.network else prefix
         node = Node(self._port(index), self.dir / f"node-{index}", flags, self.credentials, self._host(index), prefix)
         node.expect = self.expect
@@ -286,6 +290,14 @@ class Cluster:
 
         eventually(whole, seconds, "a whole cluster")
         return self.wait_ready()
+
+    def wait_checkpoint(self, written, seconds=120):
+        """Waits until the write that was acknowledged at the time `written` is in snapshots.
+
+        A later time would not do: once all is saved, an idle cluster takes no further checkpoint.
+        """
+        for node in self.running():
+            eventually(lambda: node.status()["checkpoint"] >= written, seconds, "a checkpoint")
 
     def wait_settled(self, seconds=120):
         """Waits until the cluster is whole, and no shard is on its way to another node."""

@@ -8,7 +8,6 @@ import threading
 
 import psycopg
 from audit import alters, commands, intruder, lists, lookups, parcels, reuse, sinks, sources
-from audit.readers import Follower, Reader
 from audit.writers import Producer
 
 from .cluster import BINARY, HOST, Cluster, eventually
@@ -19,11 +18,12 @@ from .upstream import Upstream
 
 
 class FullAudit(Audit):
-    """The nodes need a small `--memory`. A table is filled until they spill, and then grows by `rows_per_s`."""
+    """If it `spills`, a table is filled until the nodes do, so they need a small `--memory`. It then grows by `rows_per_s`."""
 
-    def __init__(self, cluster, seed, rows_per_s):
+    def __init__(self, cluster, seed, rows_per_s, spills=True):
         super().__init__(cluster, seed)
-        self.rows_per_s = rows_per_s
+        self.rows_per_s, self.spills = rows_per_s, spills
+        self.tables = threading.Lock()
         self.shared = self.recorder.record, self.recorder.nodes, seed
 
     def start(self):
@@ -31,19 +31,14 @@ class FullAudit(Audit):
         self.upstream = self.enter_context(Upstream(host=host))
         self.broker = self.enter_context(contextlib.closing(Broker(self.cluster.dir / "broker", host=host)))
         super().start()
-        self.recorder.fill_until_spilled()
+        if self.spills:
+            self.recorder.fill_until_spilled()
         self.add_sources()
         self.add_sql_clients()
         self.add_sinks()
         self.add_administrators()
         self.recorder.add_clients_for_long_runs(self.rows_per_s)
         self.recorder.add_keyed_clients()
-
-    def add_readers(self, name, questions, followed=()):
-        self.recorder.questions |= questions
-        self.recorder.add_readers(Reader(f"{name}-reader", *self.shared, questions))
-        for sql in followed:
-            self.recorder.add_readers(Follower(f"subscriber-{sql.split()[-1]}", *self.shared, sql, questions[sql]))
 
     def add_sql_clients(self):
         self.recorder.define([*parcels.DEFINITIONS, *alters.definitions(), *lists.DEFINITIONS])
@@ -53,8 +48,8 @@ class FullAudit(Audit):
         numbers = itertools.count(1)
         self.recorder.add_writers(*(lists.Appender(f"appender-{index}", *self.shared, numbers) for index in range(3)))
         self.recorder.add_readers(*(lookups.Prober(f"prober-{index}", *self.shared) for index in range(3)))
-        self.add_readers("parcels", parcels.QUESTIONS, parcels.FOLLOWED)
-        self.add_readers("changes", alters.QUESTIONS | lists.QUESTIONS, alters.QUESTIONS)
+        self.recorder.add_questions("parcels", parcels.QUESTIONS, parcels.FOLLOWED)
+        self.recorder.add_questions("changes", alters.QUESTIONS | lists.QUESTIONS, alters.QUESTIONS)
 
     def add_sources(self):
         topic = self.broker.topic(partitions=2)
@@ -65,7 +60,7 @@ class FullAudit(Audit):
             "SELECT * FROM fed": sources.Feeder("feeder", *self.shared, topic),
         }
         self.recorder.add_writers(*self.upstream_writers.values())
-        self.add_readers("sources", sources.QUESTIONS, sources.QUESTIONS)
+        self.recorder.add_questions("sources", sources.QUESTIONS, sources.QUESTIONS)
 
     def add_sinks(self):
         self.upstream.sql("CREATE DATABASE destination")
@@ -80,13 +75,16 @@ class FullAudit(Audit):
 
     def add_administrators(self):
         self.recorder.define([*commands.DEFINITIONS, *intruder.Revoker.definitions])
-        administrator = *self.shared, threading.Lock()
+        administrator = *self.shared, self.tables
         operator = *administrator, BINARY, self.cluster.dir.resolve()
         self.archivist = commands.Archivist("archivist", *operator)
-        self.dumper = commands.Dumper("dumper", *operator)
+        self.dumper = self.make_dumper("dumper", *operator)
         self.recorder.add_writers(self.archivist, self.dumper, commands.Loader("loader", *operator))
         self.recorder.add_writers(alters.Alterer("alterer", *administrator), reuse.Remaker("remaker", *administrator))
         self.recorder.add_writers(intruder.Revoker("revoker", *administrator))
+
+    def make_dumper(self, *arguments):
+        return commands.Dumper(*arguments)
 
     def await_upgraded_views(self):
         def are_upgraded():
@@ -94,10 +92,13 @@ class FullAudit(Audit):
 
         eventually(are_upgraded, what="the next version's rows")
 
+    def expect_signs(self, *mechanisms):
+        for what in mechanisms:
+            self.recorder.expect(f"a sign of {what}", lambda what=what: what in self.recorder.record.met)
+
     def finish(self):
         if self.recorder.stop_load():
-            for what in ("spilled rows", "tails", "the short path"):
-                self.recorder.expect(f"a sign of {what}", lambda what=what: what in self.recorder.record.met)
+            self.expect_signs("tails", "the short path", *["spilled rows"] * self.spills)
             self.settle_connectors()
             backups = sorted(self.archivist.saved)
             for time in {backups[-1], self.random.choice(backups)}:

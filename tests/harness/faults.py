@@ -1,6 +1,7 @@
 """Breaks a local cluster while the audit's recorder keeps it busy, then checks the record against every promise."""
 
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -44,9 +45,11 @@ class Audit(contextlib.ExitStack):
         finally:
             self.close_clients()
         events = audit.load(self.path)
-        print(self.path, audit.summarize(events))
-        violations = "\n".join(map(str, audit.check(events)))
-        assert not violations, violations
+        print(self.path, summary := audit.summarize(events))
+        violations = audit.check(events)
+        verdict = {"summary": summary, "broken": sorted({each.check for each in violations})}
+        self.path.with_name("verdict.json").write_text(json.dumps(verdict))
+        assert not violations, "\n".join(map(str, violations))
 
     def start(self):
         self.enter_context(self.recorder)

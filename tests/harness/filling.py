@@ -18,9 +18,9 @@ def batch(number, diff=1):
 
 
 def write(node, numbers, diff=1):
+    """Returns each batch's time."""
     with Producer(node, "t") as producer:
-        for seq, number in enumerate(numbers, 1):
-            producer.write(seq, batch(number, diff))
+        return [producer.write(seq, batch(number, diff))["time"] for seq, number in enumerate(numbers, 1)]
 
 
 def write_huge(node, mib):

@@ -153,11 +153,11 @@ class Topic:
 
 
 class Registry(http.server.ThreadingHTTPServer):
-    """Answers the one request that a reader of Avro makes, unless it `is_down`."""
+    """Answers the requests that a reader of Avro makes, unless it `is_down`. `subjects` has each one's latest schema."""
 
     def __init__(self):
         super().__init__((HOST, 0), RegistryHandler)
-        self.schemas, self.is_down = [], False
+        self.schemas, self.subjects, self.is_down = [], {}, False
         self.url = f"http://{HOST}:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -175,9 +175,13 @@ class Registry(http.server.ThreadingHTTPServer):
 
 class RegistryHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        number = int(self.path.rpartition("/")[2])
+        *_, subject, _, last = self.path.split("/")
+        number = 0 if last == "latest" else int(last)
         if self.server.is_down:
             status, answer = 500, {"error_code": 50001}
+        elif self.path.startswith("/subjects/"):
+            schema = self.server.subjects.get(subject)
+            status, answer = (200, {"schema": json.dumps(schema)}) if schema else (404, {"error_code": 40401})
         elif not self.path.startswith("/schemas/ids/"):
             status, answer = 404, {"error_code": 404, "message": "HTTP 404 Not Found"}
         elif 1 <= number <= len(self.server.schemas):

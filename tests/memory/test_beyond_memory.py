@@ -4,12 +4,10 @@ import contextlib
 import subprocess
 import time
 
-import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer
 from harness.cluster import BINARY
-from harness.known import KnownIssue, known_issue
 from harness.memory import MIB, PARCELS, answer_within, killed_past, load_parcels, peak_mib, restart, texts
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
@@ -44,17 +42,12 @@ def test_an_index_can_be_built_on_wide_rows_that_exceed_memory(lone_node):
     assert peak_mib(node) <= 320
 
 
-@known_issue
 def test_a_window_can_be_built_on_one_partition_that_exceeds_memory(lone_node):
     node = lone_node(320, workers=2)
     node.sql(PARCELS)
     rows = load_parcels(node, 170)
-    try:
-        node.sql("""CREATE MATERIALIZED VIEW v AS
-            SELECT *, lag(id) OVER w AS last, sum(id) OVER w AS total FROM t WINDOW w AS (ORDER BY id)""")
-    except psycopg.errors.OutOfMemory as error:
-        assert "has outgrown a node's memory" in str(error)
-        raise KnownIssue(str(error)) from error
+    node.sql("""CREATE MATERIALIZED VIEW v AS
+        SELECT *, lag(id) OVER w AS last, sum(id) OVER w AS total FROM t WINDOW w AS (ORDER BY id)""")
     right = "SELECT count(*) FROM v WHERE coalesce(last, -1) = id - 1 AND total = id * (id + 1) / 2"
     assert node.sql(right) == node.sql("SELECT count(*) FROM v") == [(rows,)]
     assert peak_mib(node) <= 320

@@ -1,16 +1,17 @@
 """Large rows on a small node: each is read only a few times, and few are held at once."""
 
-from concurrent.futures import ThreadPoolExecutor
+import random
+from concurrent.futures import ThreadPoolExecutor, wait
 from hashlib import md5
 from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Producer, require
+from harness import Producer, eventually, require
 from harness.documents import documents
 from harness.known import KnownIssue, known_issue
-from harness.memory import answer_within, peak_mib, texts
+from harness.memory import answer_within, peak_mib, restart, texts
 
 pytestmark = pytest.mark.slow
 
@@ -32,6 +33,75 @@ def test_small_batches_replace_large_rows_within_memory(lone_node, at_once):
             producer.ack()
     assert answer_within(node, "SELECT count(*), sum(length(body)) FROM t", 60) == [(ROWS, 0)]
     assert peak_mib(node) <= 320
+
+
+def test_a_small_batch_replaces_large_rows_within_memory_beside_a_transaction(lone_node):
+    node, rows = lone_node(320, workers=2), 110
+    documents(node, rows + 1, 3 << 20)
+    with node.connect() as holder, Producer(node, "t") as producer:
+        holder.execute(f"BEGIN; UPDATE t SET body = '' WHERE id = {rows}")
+        producer.write(1, {"id": list(range(rows)), "body": [""] * rows})
+        holder.execute("ROLLBACK")
+    assert peak_mib(node) <= 320
+    assert node.sql("SELECT id FROM t WHERE body <> ''") == [(rows,)]
+
+
+def is_claimed(node):
+    try:
+        node.sql("BEGIN; SELECT FROM t WHERE id = -1 FOR UPDATE NOWAIT; ROLLBACK")
+    except psycopg.errors.LockNotAvailable:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("also", ["", "CREATE TABLE more (n INT)"])
+def test_a_commit_waits_for_a_long_write_that_began_beside_its_lock(lone_node, also):
+    node, rows = lone_node(320, workers=2), 60
+    documents(node, rows + 1, 2 << 20)
+    with node.connect() as holder, Producer(node, "t") as producer, ThreadPoolExecutor() as pool:
+        holder.execute(f"BEGIN; UPDATE t SET body = 'kept' WHERE id = {rows}; {also}")
+        write = pool.submit(producer.write, 1, {"id": list(range(rows)), "body": [""] * rows})
+        eventually(lambda: is_claimed(node) or write.done(), 60)
+        holder.execute("COMMIT")
+        write.result()
+    assert node.sql("SELECT id, body FROM t WHERE body <> ''") == [(rows, "kept")]
+
+
+def test_a_long_write_waits_for_a_lock_on_one_of_its_own_keys(lone_node):
+    node, rows = lone_node(320, workers=2), 30
+    documents(node, rows, 2 << 20)
+    with node.connect() as holder, Producer(node, "t") as producer, ThreadPoolExecutor() as pool:
+        holder.execute("BEGIN; UPDATE t SET body = 'earlier' WHERE id = 7")
+        write = pool.submit(producer.write, 1, {"id": list(range(rows)), "body": [""] * rows})
+        assert not wait([write], 2).done
+        holder.execute("COMMIT")
+        write.result()
+    assert node.sql("SELECT count(*), max(body) FROM t") == [(rows, "")]
+
+
+def test_a_window_that_replays_many_times_of_large_rows_equals_its_query(lone_node):
+    node, chance = lone_node(320, workers=2), random.Random(1)
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, depot INT, n INT, body TEXT)")
+    answers = "id, lag(n) OVER w AS before, lead(n, 2) OVER w AS after, sum(n) OVER w AS total"
+    window = "FROM t WINDOW w AS (PARTITION BY depot ORDER BY id)"
+
+    def change():
+        for _ in range(40):
+            id, n = chance.randrange(20), chance.randrange(1000)
+            row = f"{id}, {n % 2}, {n}, repeat(md5('{n}'), {1 << 15})"
+            insert = f"; INSERT INTO t VALUES ({row})" if chance.random() < 0.8 else ""
+            node.sql(f"DELETE FROM t WHERE id = {id}{insert}")
+
+    def check():
+        kept = answer_within(node, "SELECT id, before, after, total FROM v ORDER BY id", 60)
+        assert kept == node.sql(f"SELECT {answers} {window} ORDER BY id")
+
+    change()
+    node.sql(f"CREATE MATERIALIZED VIEW v AS SELECT body, {answers} {window}")
+    check()
+    change()
+    restart(node)
+    check()
 
 
 def test_the_large_rows_of_one_key_are_read_only_a_few_times(lone_node):

@@ -273,28 +273,45 @@ def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):
     eventually(lambda: resident_bytes(node) < empty + 100 * MIB)
 
 
-@in_namespace
-def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(start_cluster, request, tmp_path):
+def write_until_filled_disks_refuse(start_cluster, tmp_path):
+    """Returns a cluster whose disks another program has filled at once, and how many rows it has acknowledged."""
     shell("ip", "link", "set", "lo", "up")
     for index in range(3):
         (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
         shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
     cluster = start_cluster()
     cluster[0].sql(TABLE)
-    write(cluster[0], range(30))
+    cluster.wait_checkpoint(write(cluster[0], range(30))[-1])
     fill_disk(*cluster.nodes)
 
     with expect_status("RESOURCE_EXHAUSTED", "disk"):
-        try:
-            write(cluster[0], [30])
-        except flight.FlightUnavailableError as error:
-            # A node whose disk fills first is left out for a moment, which ends its producers' streams.
-            assert "this node was left out for a while" in str(error)
-            write(cluster[0], [30])
+        # A node frees its ballast when its disk fills, and that has room for seven batches.
+        for acknowledged in range(30, 38):
+            try:
+                write(cluster[0], [acknowledged])
+            except flight.FlightUnavailableError as error:
+                # A node whose disk fills first is left out for a moment, which ends its producers' streams.
+                assert "this node was left out for a while" in str(error)
+                write(cluster[0], [acknowledged])
+    return cluster, acknowledged * BATCH_ROWS
+
+
+@in_namespace
+def test_reads_and_drop_go_on_when_another_program_fills_every_disk_at_once(start_cluster, request, tmp_path):
+    cluster, rows = write_until_filled_disks_refuse(start_cluster, tmp_path)
     for node in cluster.nodes:
-        assert node.sql("SELECT count(*) FROM t") == [(30 * BATCH_ROWS,)]
+        assert node.sql("SELECT count(*) FROM t") == [(rows,)]
     cluster[1].sql("DROP TABLE t; CREATE TABLE t (a INTEGER)")
     eventually(lambda: cluster[2].sql("INSERT INTO t VALUES (1)") is None)
+
+
+@in_namespace
+def test_what_was_acknowledged_as_every_disk_filled_outlasts_a_restart(start_cluster, request, tmp_path):
+    cluster, rows = write_until_filled_disks_refuse(start_cluster, tmp_path)
+    for node in cluster.nodes:
+        node.kill()
+        (node.dir / "filler").unlink()
+    assert cluster.restart_all()[0].sql("SELECT count(*) FROM t") == [(rows,)]
 
 
 @in_namespace

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from harness import Producer, Subscriber, eventually
+from harness.faults import preload
 from harness.observed import is_awaited
 from harness.scales import MIB
 from harness.spilling import (
@@ -74,9 +75,12 @@ def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(sta
     eventually(lambda: not scratch_files(node))
 
 
-def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
+@pytest.mark.parametrize("beside", ["nothing", "a transaction"])
+def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node, beside):
     node, slow = node_with_slow_reads(lone_node)
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, node.connect() as holder:
+        if beside == "a transaction":
+            holder.execute("BEGIN; DELETE FROM t WHERE id = -1")
         upserts = pool.submit(write, node, [batch(0, 1)])
         # All its reads would take minutes. This is well over what a request waits for a tick.
         end = time.monotonic() + 20
@@ -84,7 +88,26 @@ def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
             node.sql("INSERT INTO other VALUES (1)")
         slow.unlink()
         upserts.result()
+        holder.execute("ROLLBACK")
     assert node.sql(DIGEST.format("t")) == digest(batch(number, int(number == 0)) for number in range(50))
+
+
+def test_upserts_of_rows_on_another_nodes_slow_disk_do_not_stop_the_ticks(start_small):
+    cluster = start_small(2)
+    node, slow = cluster[0], cluster[1].dir.with_suffix(".slow")
+    preload(cluster[1], "slow_reads.c", f"SLOW_READS={slow}")
+    cluster.restart_all().wait_settled()
+    node.sql("CREATE TABLE other (n INT)")
+    write(node, map(batch, range(100)))
+    slow.touch()
+    with ThreadPoolExecutor() as pool:
+        upserts = pool.submit(write, node, [batch(0, 1)])
+        end = time.monotonic() + 20
+        while not upserts.done() and time.monotonic() < end:
+            node.sql("INSERT INTO other VALUES (1)")
+        slow.unlink()
+        upserts.result()
+    assert node.sql(DIGEST.format("t")) == digest(batch(number, int(number == 0)) for number in range(100))
 
 
 def test_upserts_are_not_cut_into_hundreds_of_parts_because_the_disk_was_slow_for_a_moment(lone_node):

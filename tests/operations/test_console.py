@@ -158,6 +158,7 @@ def test_every_column_of_the_system_tables_has_values(cluster, db):
         assert {column.name for column, values in columns if all(value is None for value in values)} <= {
             "waiting",
             "failure",
+            "zone",  # These nodes have none. The tests of zones read it.
         }
     assert db.execute("SELECT key, time, trailing FROM system.hot_keys, system.cluster, system.arrangements") is not None
     joined = "SELECT address, count(*) FROM system.nodes JOIN system.workers ON node = address GROUP BY 1 ORDER BY 1"

@@ -94,6 +94,14 @@ def test_the_tutorial_for_postgresql_prints_what_it_says(start_cluster):
         assert upstream.sql("SELECT * FROM pg_replication_slots") == []
 
 
+def test_the_guide_to_late_events_prints_what_it_says(start_cluster):
+    node = start_cluster()[0]
+    definitions, scans, query, window, late_scan, late_row = (text for _, text in blocks("docs/event-time.md"))
+    node.psql(input=definitions + scans)
+    eventually(lambda: is_shown(window, node.psql(input=query)), what=window)
+    assert is_shown(late_row, node.psql(input=late_scan))
+
+
 def test_the_readmes_sql_runs(cluster):
     (sql,) = [text for label, text in blocks("README.md") if label == "sql"]
     assert "ada|2|2000" in cluster[0].psql("-At", input=re.sub("^COPY .SUBSCRIBE.*", "", sql, flags=re.M))
@@ -208,9 +216,9 @@ def test_the_stateful_set_gives_its_pods_what_they_need_to_form_a_cluster(tmp_pa
         nodes[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
 
 
-def test_the_page_on_clients_has_a_working_example_of_adbc(cluster, capsys):
+def test_the_page_on_flight_has_a_working_example_of_adbc(cluster, capsys):
     cluster[0].sql("CREATE TABLE totals (name TEXT); INSERT INTO totals VALUES ('ada'), ('bo')")
-    (program,) = [text for label, text in blocks("docs/clients.md") if label == "python" and "adbc" in text]
+    (program,) = [text for label, text in blocks("docs/flight.md") if label == "python" and "adbc" in text]
     exec(program.replace("7401", str(cluster[0].port + 1)))
     assert 'name: [["ada"]]' in capsys.readouterr().out
 

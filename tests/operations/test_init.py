@@ -106,3 +106,9 @@ def test_a_secure_cluster_is_founded_only_with_its_password(start_cluster, tmp_p
     assert "authentication failed" in deltrie(*command, "--credentials", guess).stderr
     assert "Founded" in deltrie(*command, "--credentials", keys).stdout
     assert node.status()["ready"]
+
+
+def test_init_says_that_several_nodes_on_one_machine_can_save_nothing(start_cluster):
+    cluster = start_cluster(nodes=3, machines=1, init=False, wait=False)
+    founded = deltrie("init", "--at", cluster[0].address, "--expect", 3)
+    assert founded.returncode == 0 and "ready for reads, but too few machines" in founded.stdout

@@ -22,7 +22,7 @@ def passes_its_probe(node):
         return False
 
 
-def cluster_that_copies_slowly(start_cluster, nodes):
+def cluster_that_copies_slowly(start_cluster, nodes, only_to=None):
     network = Network()
     cluster = start_cluster(nodes=nodes, workers=1, network=network, flags=["--insecure", "--memory", "1GiB"])
     cluster[0].sql("CREATE TABLE t (id int, note text)")
@@ -31,7 +31,8 @@ def cluster_that_copies_slowly(start_cluster, nodes):
     for index, node in enumerate(cluster.nodes):
         node.expect = None
         eventually(lambda node=node: passes_its_probe(node))
-        network.slow_down(index, "10mbit")
+        if only_to in (None, index):
+            network.slow_down(index, "10mbit")
     return cluster
 
 
@@ -62,7 +63,8 @@ def test_pods_that_kept_their_volumes_take_clients_while_another_is_refilled(req
 
 @in_namespace
 def test_a_pod_that_was_paused_passes_its_probe_only_once_it_has_caught_up(request, tmp_path, start_cluster):
-    cluster = cluster_that_copies_slowly(start_cluster, 3)
+    # Between the other two, so slow a link would bring the write below near to a request's deadline.
+    cluster = cluster_that_copies_slowly(start_cluster, 3, only_to=2)
     cluster[2].pause()
     eventually(lambda: cluster[0].status()["shards_short_of_copies"])
     cluster.wait_ready(cluster.nodes[:2])

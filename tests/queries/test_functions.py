@@ -66,11 +66,12 @@ def test_each_listed_function_agrees_with_postgresql(cluster):
         closing(engines.Connection(address)) as theirs,
     ):
         for call, row in calls.items():
-            got, wanted = ours.run(f"SELECT {call}"), theirs.run(f"SELECT {call}")
             # We refuse some odd arguments that PostgreSQL takes, and it has no log() of two floats.
-            if not got.code:
-                answered.add(row)
-            if not got.code and not (call.startswith("log(") and wanted.code == "42883"):
+            if (got := ours.run(f"SELECT {call}")).code:
+                continue
+            answered.add(row)
+            wanted = theirs.run(f"SELECT {call}")
+            if not (call.startswith("log(") and wanted.code == "42883"):
                 differences[call] = difference(rounded(got), rounded(wanted))
     assert {call: how for call, how in differences.items() if how} == {}
     assert len(rows) > 100 and set(rows) - answered == set()

@@ -57,7 +57,7 @@ CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", PAGE[PAGE.index("## Reading J
 @pytest.fixture
 def engines_in_new_york(cluster, postgres):
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET search_path = pg_temp; SET statement_timeout = 0")
+        theirs.must("SET search_path = pg_temp")
         for db in (ours, theirs):
             db.must("SET TIME ZONE 'America/New_York'")
         yield ours, theirs

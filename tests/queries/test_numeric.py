@@ -16,7 +16,7 @@ LONG = "1234567890" * 8
 @pytest.fixture
 def both(cluster, postgres):
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET statement_timeout = 0; SET search_path = pg_temp")
+        theirs.must("SET search_path = pg_temp")
         yield ours, theirs
 
 

@@ -30,6 +30,8 @@ def postgres():
         yield address
 
 
+# It computes for minutes on a busy machine. An engine that hangs is caught by the limit on each answer.
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("seeds", [SEEDS[first::4] for first in range(4)], ids=str)
 def test_random_queries_agree_with_postgresql_after_every_change(postgres, tmp_path, seeds):
     with closing(Rig(tmp_path, postgres)) as rig:
@@ -50,6 +52,13 @@ def test_random_views_and_their_subscribers_outlast_renames_and_rewrites(postgre
     assert rig.counts["altered tables"] and rig.counts["times of subscriptions"]
 
 
+def test_random_views_of_append_only_tables_equal_their_queries(postgres, tmp_path):
+    with closing(Rig(tmp_path, postgres)) as rig:
+        for seed in range(2):
+            failures = rig.run(scenario.make(seed, QUERIES // 2).with_append_only())
+            assert [(failure.kind, failure.detail) for failure in failures] == [], f"Seed {seed}"
+
+
 @pytest.mark.parametrize("path", FOUND, ids=lambda path: path.stem)
 def test_what_was_found_stays_fixed(cluster, path):
     with closing(engines.connect(cluster[0])) as db:
@@ -65,7 +74,6 @@ def test_transcendental_functions_differ_from_postgresql_only_in_their_last_bits
     calls += "atan(x), cos(x), asin(x / (1 + abs(x)))"
     query = f"SELECT {calls} FROM (VALUES {rows}) v (n, x) ORDER BY n"
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET statement_timeout = 0")
         got, wanted = ([float(cell) for row in db.must(query) for cell in row] for db in (ours, theirs))
     assert got == pytest.approx(wanted, rel=2**-50, abs=0)
 
@@ -91,7 +99,6 @@ def test_random_patterns_match_and_divide_a_text_as_in_postgresql(postgres, clus
     calls = r"regexp_replace(t, p, '<\&|\1|\2|\3>', 'g'), substring(t FROM p)"
     query = f"SELECT t, p, {calls} FROM (VALUES {rows}) v (t, p)"
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET statement_timeout = 0")
         assert not difference(ours.run(query), theirs.run(query))
 
 

@@ -42,7 +42,7 @@ class Both:
 @pytest.fixture
 def both(cluster, postgres):
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET statement_timeout = 0; DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        theirs.must("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
         yield Both(ours, theirs)
 
 

@@ -22,6 +22,7 @@ def postgres():
     [
         "SELECT n, n BETWEEN SYMMETRIC low AND high AS a, n NOT BETWEEN SYMMETRIC (low) AND high + 1 AS b FROM t",
         "SELECT n FROM t WHERE n BETWEEN SYMMETRIC 9 AND 3 AND n NOT BETWEEN ASYMMETRIC 8 AND 4",
+        "SELECT n, n BETWEEN SYMMETRIC -2 ^ 2 + 5 AND low AS a, n BETWEEN ASYMMETRIC +low * 2 AND -1 + high AS b FROM t",
         "SELECT g, string_agg(word, mark ORDER BY n DESC) AS a, string_agg(word, ',' ORDER BY n) AS b FROM t GROUP BY g",
         "SELECT string_agg(word, mark ORDER BY low NULLS FIRST, n) FILTER (WHERE n > 4) FROM t",
         "SELECT string_agg('x', mark ORDER BY n) AS a, string_agg(word, mark) FILTER (WHERE n < 0) AS b FROM t",
@@ -64,3 +65,16 @@ def test_what_the_parser_lacks_is_refused_by_name(db, postgres):
     for mistake in ["SELECT n AS uescape, g FROM t WHERE", "SELECT 1 BETWEEN SYMMETRIC 2"]:
         with pytest.raises(psycopg.errors.SyntaxError):
             db.execute(mistake)
+
+
+def test_a_column_called_symmetric_keeps_its_meaning_in_what_was_saved_and_is_not_guessed_at_in_what_is_new(db):
+    db.execute("CREATE TABLE s (n INT, symmetric INT); INSERT INTO s VALUES (3, 9), (8, 9), (17, 9)")
+    query = "SELECT n FROM s WHERE n BETWEEN symmetric - 1 AND 10"
+    db.execute(f"EDITION 2 CREATE MATERIALIZED VIEW saved AS {query}")
+    assert db.execute("TABLE saved").fetchall() == [(8,)]
+    check = "CREATE TABLE c (n INT, symmetric INT, CHECK (n BETWEEN symmetric - 1 AND 10))"
+    for statement in (query, f"CREATE VIEW new AS {query}", check):
+        with pytest.raises(psycopg.errors.SyntaxError, match="the keyword or the column"):
+            db.execute(statement)
+    for bound, found in [('"symmetric" - 1', [8]), ("SYMMETRIC (-1)", [3, 8]), ("symmetric / 2", [8])]:
+        assert db.execute(f"SELECT n FROM s WHERE n BETWEEN {bound} AND 10 ORDER BY n").fetchall() == [(n,) for n in found]

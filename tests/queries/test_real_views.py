@@ -20,7 +20,6 @@ def both(cluster):
         closing(engines.connect(cluster[0])) as ours,
         closing(engines.Connection(address)) as theirs,
     ):
-        theirs.must("SET statement_timeout = 0")
         yield ours, theirs
 
 

@@ -57,10 +57,24 @@ def test_a_primary_key_of_a_stored_type_is_refused(db, statement):
 
 def test_what_a_dump_has_is_restored_and_can_be_altered(db):
     db.execute("EDITION 2 CREATE TABLE t (v MONEY PRIMARY KEY)")
-    db.execute("EDITION 2 CREATE MATERIALIZED VIEW fees AS SELECT DISTINCT v FROM t")
+    db.execute("EDITION 2 CREATE MATERIALIZED VIEW fees AS SELECT DISTINCT v::text FROM t")
     db.execute("INSERT INTO t VALUES ('$9.00')")
     db.execute("ALTER TABLE t ADD COLUMN n INT")
     assert db.execute("SELECT * FROM fees").fetchall() == [("$9.00",)]
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+def test_a_restored_view_that_tells_spellings_apart_is_refused_until_it_is_replaced(db, kind):
+    db.execute("CREATE TABLE t (v MONEY); INSERT INTO t VALUES ('9'), ('$9.00')")
+    db.execute(f"EDITION 2 CREATE {kind} fees AS SELECT count(DISTINCT v) AS n FROM t")
+    db.execute(f"EDITION 2 CREATE {kind} above AS SELECT n FROM fees")
+    for change in ("SELECT 1", "ALTER TABLE t ADD COLUMN other INT"):
+        db.execute(change)
+        for statement in ("TABLE fees", "TABLE above", "CREATE VIEW new AS SELECT n FROM above"):
+            with pytest.raises(psycopg.errors.UndefinedFunction, match='view "fees" goes by the text'):
+                db.execute(statement)
+    db.execute(f"CREATE OR REPLACE {kind} fees AS SELECT count(DISTINCT translate(v::text, '$,', '')::numeric) AS n FROM t")
+    assert db.execute("TABLE above").fetchall() == [(1,)]
 
 
 def test_a_type_with_one_spelling_is_a_key(db):

@@ -22,7 +22,7 @@ def postgres():
 def assert_alike(cluster, postgres, statements):
     """Clients are told that an enum or a CITEXT is a text, so types are not compared."""
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("CREATE EXTENSION citext; SET statement_timeout = 0")
+        theirs.must("CREATE EXTENSION citext")
         for statement in statements:
             got, wanted = ours.run(statement), theirs.run(statement.replace("MATERIALIZED ", ""))
             got.types = wanted.types

@@ -11,16 +11,18 @@ NAMED = (*RELATIONS, "sequence", "index")
 class History(World):
     def __init__(self, seed, steps=60):
         super().__init__(seed)
-        self.steps, self.users = steps, []
+        # pg_dump keeps no watermarks, so most histories have none.
+        self.steps, self.users, self.has_events = steps, [], seed % 4 == 3 and seed > 8
 
     def __call__(self, attempt):
         self.attempt = attempt
         settings = [self.set_path, self.set_path, self.set_zone]
         objects = [self.schema, self.enum, self.enum, self.sequence, self.domain, self.domain]
-        relations = [self.table] * 3 + [self.view] * 5 + [self.insert] * 2 + [self.index, self.grant]
+        relations = [self.table] * 3 + [self.view] * 5 + [self.insert] * 2 + [self.index, self.grant, self.function]
         changes = [self.rename, self.move, self.rename_column, self.add_column, self.alter_table] * 2
         changes += [self.swap, self.drop, self.drop_column, self.alter_sequence, self.replace_view, self.table_as]
-        changes += [self.pace_view]
+        changes += [self.pace_view, self.replace_function]
+        relations += [self.event_table, self.event_table, self.closing_view, self.closing_view] * self.has_events
         phases = [settings + objects, settings + relations] + [settings + objects + relations + changes * 2] * 2
         for step in range(self.steps):
             self.pick(*phases[step * len(phases) // self.steps])
@@ -112,6 +114,30 @@ class History(World):
             for _ in range(3):
                 self.insert(table)
 
+    def event_table(self):
+        """Its delay is so long that no row is late and no window closes, so its rows don't depend on when they are read."""
+        table = self.new("table")
+        table.columns = [Column(self.free_name([]), "instant")]
+        time, elements = self.word(table.columns[0].name), []
+        for _ in range(self.random.randint(1, 3)):
+            column, sql = self.column(table)
+            table.columns.append(column)
+            elements.append(sql)
+        watermark = f"WATERMARK FOR {time} AS {time} - INTERVAL '9000 days'"
+        if self.create(table, f"({time} TIMESTAMPTZ, {', '.join(elements)}, {watermark})"):
+            self.things.append(Thing("table", table.schema, f"{table.name}_late", list(table.columns)))
+            self.insert(table)
+            self.closing_view(table)
+
+    def closing_view(self, table=None):
+        view, table = self.new("materialized view"), table or self.any("table")
+        column, _ = self.pick(*self.own(table))
+        rows = f"TUMBLE({self.name(table)}, {self.word(table.columns[0].name)}, INTERVAL '1 day')"
+        view.columns = [Column("window_end", "instant"), Column("n", "number")]
+        query = f"SELECT window_end, count({column}) AS n {self.maybe(0.5, f', {column}')} FROM {rows}"
+        if self.create(view, f"AS {query} GROUP BY window_end, {column} EMIT ON WINDOW CLOSE"):
+            self.things.append(Thing("table", view.schema, f"{view.name}_closed", list(view.columns)))
+
     def table_as(self):
         table, source = self.new("table"), self.any("table")
         table.columns = [Column(column.name, column.sort) for column in source.columns]
@@ -131,6 +157,30 @@ class History(World):
             view.columns[0].name = self.free_name(view.columns)
             renamed = f"({self.word(view.columns[0].name)})"
         self.create(view, f"{renamed} AS {sql}")
+
+    def function(self):
+        function = self.new("function")
+        function.sort = self.pick("number", "word")
+        self.create(function, self.definition(function))
+
+    def replace_function(self):
+        function = self.any("function")
+        self.attempt(f"CREATE OR REPLACE FUNCTION {self.name(function)} {self.definition(function)}")
+
+    def definition(self, function):
+        """It takes a word, whose parameter may be named as a column is."""
+        own = self.word(self.pick(*self.names))
+        given = [(self.pick(own, "$1"), "word")]
+
+        def of_rows():
+            thing = self.any(*RELATIONS)
+            seen = self.own(thing) + [("$1", "word")]
+            return f"SELECT max({self.value(function.sort, seen)}) FROM {self.name(thing)} WHERE {self.condition(seen)}"
+
+        query = self.pick(of_rows, of_rows, lambda: f"SELECT {self.value(function.sort, given)}")
+        body = self.pick(f"RETURN ({query})", f"AS {literal(query)}")
+        data_type = self.maybe(0.3, lambda: self.name(self.any("type"))) or "TEXT"
+        return f"({own} {data_type}) RETURNS {SORTS[function.sort][0]} LANGUAGE sql {body}"
 
     def pace_view(self):
         changes = ["PAUSE", "PAUSE", "RESUME", "SET (backpressure = true)", "RESET (backpressure)"]
@@ -175,7 +225,7 @@ class History(World):
             thing.schema = schema
 
     def drop(self):
-        thing = self.any(*NAMED, *TYPES)
+        thing = self.any(*NAMED, *TYPES, "function")
         if self.attempt(f"DROP {thing.noun.upper()} {self.name(thing)} {self.maybe(0.3, 'CASCADE')}"):
             self.things.remove(thing)
 

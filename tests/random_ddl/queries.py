@@ -62,7 +62,13 @@ def query(world, is_materialized):
         step = f"SELECT y.n + 1 FROM {own} AS y JOIN (SELECT count({first}) AS m FROM {name}) AS z ON y.n < least(z.m, 4)"
         return f"WITH RECURSIVE {own} (n) AS (SELECT 0 {world.pick('UNION', 'UNION ALL')} {step}) SELECT n FROM {own}", counted
 
+    def calling():
+        function = world.any("function")
+        call = f"{world.name(function)}('b')"
+        return world.pick(f"SELECT {call} AS n FROM {name}", f"SELECT n FROM {call} AS n"), [Column("n", function.sort)]
+
     return world.pick(
+        *[calling] * 3,
         *[(inner, columns)] * 5,
         (f"WITH {own} AS ({inner}) SELECT (SELECT count(*) FROM {own}) * 10 + count(*) AS n FROM {name}", counted),
         (f"SELECT count(*) AS n FROM {name} NATURAL JOIN {world.name(world.any(*RELATIONS))} AS x", counted),

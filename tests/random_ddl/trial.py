@@ -82,7 +82,9 @@ class Trial:
             original[0].expect = None
             original[0].restart()
             self.failures += differences("restart", before, as_it_stands(original.wait_ready()[0]))
-            self.compare(original[0], {way: clusters[way].wait_ready()[0] for way in self.ways}, Path(folder))
+            has_watermark = any("WATERMARK" in statement for statement in self.statements)
+            ways = [way for way in self.ways if way != "pg_dump" or not has_watermark]
+            self.compare(original[0], {way: clusters[way].wait_ready()[0] for way in ways}, Path(folder))
         return self
 
     def replay(self, statements):

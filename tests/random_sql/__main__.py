@@ -29,6 +29,7 @@ def job(options, postgres, seeds, results):
             for seed in iter(seeds.get, None):
                 whole, rig.counts = scenario.make(seed, options.queries), collections.Counter()
                 whole = whole.with_alter(seed) if options.alter else whole
+                whole = whole.with_append_only() if options.append_only else whole
                 failures = rig.run(whole)
                 counts = rig.counts + collections.Counter(seeds=1, failures=len(failures))
                 for failure in failures:
@@ -52,6 +53,7 @@ def main():
     parser.add_argument("--shrink", default="", metavar="PATTERN", help="only failures of such a kind")
     parser.add_argument("--nodes", type=int, default=3, help="in each cluster; with fewer than three, none is killed")
     parser.add_argument("--workers", type=int, default=2, help="on each node")
+    parser.add_argument("--append-only", action="store_true", help="make the tables so, and leave out retractions")
     parser.add_argument("--alter", action="store_true", help="rename and rewrite every table, between two steps")
     options, began = parser.parse_args(), time.monotonic()
     options.out.mkdir(parents=True, exist_ok=True)

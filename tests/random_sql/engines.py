@@ -128,7 +128,7 @@ def postgres():
         setup = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C"]
         subprocess.run([programs / "initdb", *setup, "--lc-ctype=C.UTF-8", "data"], check=True, **quiet)
         settings = ["listen_addresses=", f"unix_socket_directories={folder}", "fsync=off", "jit=off", "timezone=UTC"]
-        settings += ["statement_timeout=1s", "max_wal_size=64MB"]
+        settings.append("max_wal_size=64MB")
         command = [programs / "postgres", "-D", "data", *(f"--{setting}" for setting in settings)]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL, **quiet) as server:
             try:

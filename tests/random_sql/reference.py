@@ -4,6 +4,7 @@ import collections
 import contextlib
 
 from .engines import Connection
+from .routines import CREATE_FUNCTIONS
 from .values import CREATE_MOOD, DURATION, EXACT, quoted
 
 MOST_ROWS = 12_000
@@ -12,27 +13,33 @@ MOST_ROWS = 12_000
 def answers(address, scenario):
     """For each watch that PostgreSQL accepts, an answer for each time: `None` while some count is negative."""
     with contextlib.closing(Connection(address)) as db:
-        db.run(CREATE_MOOD)
+        for statement in [CREATE_MOOD, *CREATE_FUNCTIONS]:
+            db.run(statement)
         tables = {table.name: table for table in scenario.tables}
         for table in scenario.tables:
             db.must(*table.definitions(for_reference=True))
         # This also leaves out a query whose constants fail, which PostgreSQL reports even if there are no rows.
         queries = {watch.name: watch.query.sql(for_reference=True) for watch in scenario.watches}
-        found = {name: [] for name, query in queries.items() if not db.run(f"EXPLAIN {query}").code}
+        found = {name: [] for name, query in queries.items() if not _try(db, f"EXPLAIN {query}").code}
         owed = collections.Counter()
         for step in [(), *scenario.steps]:
             for write in step:
                 if not write.statement:
                     for row, count in write.updates:
                         _apply(db, tables[write.table], row, count, owed)
-                elif +owed or db.run(write.statement.sql(True)).code:
+                elif +owed or _try(db, write.statement.sql(True)).code:
                     return {}
             for name in list(found):
-                answer = None if +owed else db.run(queries[name])
+                answer = None if +owed else _try(db, queries[name])
                 found[name].append(answer)
                 if answer and (len(answer.rows) > MOST_ROWS or (answer.code or "22")[:2] not in ("21", "22")):
                     del found[name]
         return found
+
+
+def _try(db, statement):
+    """A random statement may take PostgreSQL hours, and is then left out."""
+    return db.run(f"SET LOCAL statement_timeout = '1s'; {statement}")
 
 
 def _apply(db, table, row, count, owed):

@@ -4,7 +4,7 @@ import random
 import re
 from dataclasses import dataclass, replace
 
-from . import frames
+from . import frames, joins
 from .expressions import Draw
 from .operations import narrower
 from .queries import Queries
@@ -64,6 +64,7 @@ class Table:
     key: tuple = ()
     is_upsert: bool = False
     index: tuple = ()
+    is_append_only: bool = False
 
     def definitions(self, for_reference=False):
         parts = [f"{c.name} {c.domain.declared}{' NOT NULL' * c.required}" for c in self.columns]
@@ -71,7 +72,9 @@ class Table:
         create = f"TABLE {self.name} ({', '.join(parts)})"
         if for_reference:
             return [f"CREATE TEMPORARY {create}"]
-        options = f" WITH (key = '{', '.join(self.key)}')" if self.key and not self.is_upsert else ""
+        options = [f"key = '{', '.join(self.key)}'"] if self.key and not self.is_upsert else []
+        options += ["append_only = true"] * self.is_append_only
+        options = f" WITH ({', '.join(options)})" if options else ""
         index = [f"CREATE INDEX {self.name}_index ON {self.name} ({', '.join(self.index)})"] * bool(self.index)
         return [f"CREATE {create}{options}", *index]
 
@@ -108,6 +111,20 @@ class Scenario:
         watches = tuple(watch for watch in self.watches if watch.way != "as of")
         return replace(self, watches=watches, alter=1 + seed % (STEPS - 1))
 
+    def with_append_only(self):
+        """Every table without a primary key keeps only its insertions."""
+        tables = tuple(replace(table, is_append_only=not table.is_upsert) for table in self.tables)
+        growing = {table.name for table in tables if table.is_append_only}
+
+        def kept(write):
+            if write.table not in growing:
+                return [write]
+            added = tuple(update for update in write.updates if update[1] > 0)
+            return [replace(write, updates=added)] if added else []
+
+        steps = tuple(tuple(it for write in step for it in kept(write)) for step in self.steps)
+        return replace(self, tables=tables, steps=steps)
+
 
 def make(seed, queries):
     chance = random.Random(seed)
@@ -135,6 +152,10 @@ def make(seed, queries):
             watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))
     crash = chance.randint(1, STEPS) if chance.random() < 0.05 else None
     watches += [Watch(f"page{number}", maker.page(), "select", 0) for number in range(queries // 6)]
+    apart = random.Random(f"joins {seed}")
+    for number in range(queries // 6):
+        way, start = apart.choice(["view"] * 4 + ["select"]), apart.choice([0, 0, 3])
+        watches.append(Watch(f"joins{number}", joins.query(apart, tables[is_large:]), way, start))
     steps = tuple((*step, *history.upserts(number)) for number, step in enumerate(steps))
     return Scenario(tables, steps, tuple(watches), crash)
 

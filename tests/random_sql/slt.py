@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from . import reference
 from .trial import creating, reading, writing
+from .routines import CREATE_FUNCTIONS
 from .values import CREATE_MOOD
 
 
@@ -13,7 +14,7 @@ def write(postgres, scenario, failure, origin):
     expected = reference.answers(postgres, scenario)
     watches = [watch for watch in scenario.watches if watch.name in expected]
     records = [f"# {origin}: {failure.kind}\n# {failure.detail[:116]}".rstrip("# \n")]
-    records.append(f"statement ok\n{CREATE_MOOD}")
+    records += [f"statement ok\n{statement}" for statement in [CREATE_MOOD, *CREATE_FUNCTIONS]]
     records += [f"statement ok\n{statement}" for table in scenario.tables for statement in table.definitions()]
     for number, step in enumerate([(), *scenario.steps]):
         records += ["# A node was killed and started again after this step."] * (number == scenario.crash)

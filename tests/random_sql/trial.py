@@ -17,6 +17,7 @@ from psycopg import OperationalError
 
 from . import reference
 from .engines import Answer, Lost, connect
+from .routines import CREATE_FUNCTIONS
 from .scenario import Watch
 from .values import CREATE_MOOD, quoted
 
@@ -160,8 +161,9 @@ class _Trial:
 
     def run(self):
         self.counts["queries"] += len(self.watches)
-        # An earlier scenario may have left it.
-        self.ask(CREATE_MOOD)
+        # An earlier scenario may have left them.
+        for statement in [CREATE_MOOD, *CREATE_FUNCTIONS]:
+            self.ask(statement)
         for table in self.scenario.tables:
             for statement in table.definitions():
                 self.must(statement)

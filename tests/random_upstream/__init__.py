@@ -66,6 +66,7 @@ class History:
     def __init__(self, cluster, upstream, seed, fail_over=None):
         self.cluster, self.node, self.upstream, self.fail_over = cluster, cluster[0], upstream, fail_over
         self.name, self.random, self.is_harmless = f"history_{seed}", random.Random(seed), seed % 4 == 0
+        self.checks = random.Random(f"checks {seed}")
         self.is_routine, self.viewed = seed % 4 == 1, None
         self.script, self.mark, self.is_paused = [], 0, False
         # For each mark, the tables' rows by their ids, at each commit until the next mark.
@@ -108,6 +109,7 @@ class History:
                 assert (outcome[1], snapshots) == (0, []), (self._state(), snapshots)
             if self.is_routine:
                 self._check_followed(outcome[1])
+            self._compare(may_be_refused=False)
         return outcome
 
     def _create_views(self):
@@ -159,7 +161,18 @@ class History:
             self._commit([step], is_marked=self.random.random() < 0.5)
             self._commit([statements.write() for _ in range(self.random.randint(0, 8))])
             self._disturb()
+            if self.checks.random() < 0.15:
+                self._compare(may_be_refused=True)
             self._check(lambda mark: self.states[mark], may_lack_columns=True)
+
+    def _compare(self, may_be_refused):
+        """CHECK finds no difference. In the middle of a change it may wait for the source, or say why it can't compare."""
+        refusals = (errors.QueryCanceled, psycopg.OperationalError, psycopg.ProgrammingError) if may_be_refused else ()
+        with self.node.connect() as ours, contextlib.suppress(*refusals):
+            ours.execute(f"SET statement_timeout = {1500 if may_be_refused else 0}")
+            for kind in ["SOURCE", "SINK"] if self.is_routine and not may_be_refused else ["SOURCE"]:
+                self.script.append(f"-- CHECK {kind}")
+                assert ours.execute(f"CHECK {kind} {self.name}").fetchall() == []
 
     def _disturb(self):
         draw, pause = self.random.random(), self.random.random()

@@ -19,6 +19,7 @@ from pyarrow.flight import FlightCallOptions
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
 # Of format 2, by an unreleased build.
 UNSTAMPED = Path(__file__).with_name("unstamped.tar.xz")
+# The first is of a build before a4d8d79. The others are named by the format of their clusters' folders.
 BACKUPS = sorted(Path(__file__).parent.glob("backup-*.tar.xz"))
 # A folder knows its node's address, so this can't be any free port.
 PORT = 7390

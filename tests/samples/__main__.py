@@ -10,7 +10,7 @@ import pyarrow as pa
 from harness import deltrie, eventually
 
 from . import CHANGES, DEFAULTS, EARLY_ROWS, LATE_ROWS, OBJECT_PROBES, OBJECTS, SCHEMA, USER
-from . import answers, behaviour, format_of, loader, lone_node
+from . import answers, behaviour, events, format_of, loader, lone_node
 
 
 @contextlib.contextmanager
@@ -29,6 +29,7 @@ def write(scratch):
     with running(scratch / "folder") as node:
         for statements in (SCHEMA, DEFAULTS, USER, EARLY_ROWS, OBJECTS, *CHANGES):
             node.sql(statements)
+        events.write(node)
         with loader(node) as producer:
             written = producer.write(1, pa.record_batch({"id": [0], "note": ["produced"]}))["time"]
         eventually(lambda: node.status()["checkpoint"] >= written)

@@ -1,13 +1,12 @@
-"""Adds a backup of the current format. Its cluster has no credentials, so it holds no password."""
+"""Adds a backup, named by the current format of folders. Its cluster has no credentials, so it holds no password."""
 
-import json
 import tarfile
 import tempfile
 from pathlib import Path
 
 from harness import Cluster, Producer, deltrie
 
-from . import EARLY_ROWS, LATE_ROWS, SCHEMA
+from . import EARLY_ROWS, LATE_ROWS, SCHEMA, events, format_of
 
 with tempfile.TemporaryDirectory() as name:
     backup = Path(name) / "backup"
@@ -16,13 +15,12 @@ with tempfile.TemporaryDirectory() as name:
         node = cluster.wait_ready()[0]
         for statements in (SCHEMA, EARLY_ROWS, LATE_ROWS):
             node.sql(statements)
+        events.write(node)
         with Producer(node, "latest", "loader") as producer:
             producer.write(1, {"id": [0], "note": ["produced"]})
         node.sql("CREATE USER ann PASSWORD 'her words'; GRANT SELECT ON notes TO ann")
         deltrie("backup", backup, "--at", node.address).check_returncode()
     finally:
         cluster.stop()
-    (manifest,) = (backup / "manifests").iterdir()
-    format = json.loads(manifest.read_text())["format"]
-    with tarfile.open(Path(__file__).with_name(f"backup-{format}.tar.xz"), "x:xz") as archive:
+    with tarfile.open(Path(__file__).with_name(f"backup-of-format-{format_of(node.dir)}.tar.xz"), "x:xz") as archive:
         archive.add(backup, "backup")

@@ -41,7 +41,7 @@ def test_a_migration_leaves_the_rows_that_it_does_in_postgresql(cluster, postgre
         contextlib.closing(engines.connect(cluster[0])) as ours,
         contextlib.closing(engines.Connection(postgres)) as theirs,
     ):
-        theirs.must("SET statement_timeout = 0; DROP TABLE IF EXISTS t; DROP DOMAIN IF EXISTS grams")
+        theirs.must("DROP TABLE IF EXISTS t; DROP DOMAIN IF EXISTS grams")
         for statement in [*setup.split(";"), block.format(change)]:
             ours.must(statement)
             theirs.must(statement)

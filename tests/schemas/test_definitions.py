@@ -128,7 +128,7 @@ def test_a_restart_and_every_copy_keep_the_meaning_of(history):
     assert (trial.refused, trial.failures) == ([], [])
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 11, 27])
 def test_a_restart_and_every_copy_keep_the_meaning_of_a_random_history(seed):
     trial = Trial().run(History(seed))
     assert trial.failures == [], ";\n".join(trial.statements)

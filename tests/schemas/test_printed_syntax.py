@@ -1,9 +1,7 @@
 """Each operator and form of syntax keeps its meaning in a definition, through a restart and every way to copy a cluster."""
 
 import pytest
-from harness.known import KnownIssue, certain_known_issue
 from harness.upstream import Upstream
-from psycopg import errors
 from random_ddl.trial import Trial
 
 TABLE = "CREATE TABLE {} (n INT, s TEXT, b BOOL, f FLOAT8, ts TIMESTAMP, a INT[], j JSONB, ip INET{})"
@@ -35,6 +33,7 @@ QUERIES = """
     SELECT DISTINCT ON (b) n FROM t ORDER BY b, n DESC NULLS LAST
     SELECT ALL n FROM t ORDER BY 1 OFFSET 1 ROW FETCH FIRST 1 ROW ONLY
     SELECT n FROM t ORDER BY n FETCH FIRST 1 ROW WITH TIES; SELECT n FROM t ORDER BY n LIMIT ALL OFFSET 1
+    SELECT n FROM t ORDER BY n FETCH FIRST (1) ROWS WITH TIES; SELECT n FROM t ORDER BY n FETCH NEXT (1 + 1) ROWS ONLY
     VALUES (1, 'a'), (2, 'b'); SELECT * FROM (VALUES (1), (2)) AS v (x); SELECT to_jsonb(t) FROM t
     SELECT n FROM t UNION ALL (SELECT 3 EXCEPT SELECT 4) INTERSECT ALL SELECT 3
     WITH w (x) AS MATERIALIZED (SELECT n FROM t), y AS NOT MATERIALIZED (SELECT 1) SELECT x FROM w, y
@@ -75,16 +74,21 @@ def test_every_form_of_syntax_keeps_its_meaning_in(definitions, changes):
     assert (trial.refused, trial.failures) == ([], [])
 
 
-@pytest.mark.parametrize("has_ties", [False, pytest.param(True, marks=certain_known_issue)])
-def test_every_form_of_syntax_means_the_same_as_postgresql_prints_it(db, has_ties):
+def test_every_form_of_syntax_means_the_same_as_postgresql_prints_it(db):
     with Upstream() as upstream, upstream.connect() as postgres:
-        table, rows, *all_views = views()
-        for statement in [table, rows, *(view for view in all_views if ("WITH TIES" in view) == has_ties)]:
+        for statement in views():
             postgres.execute(statement)
             db.execute(statement)
         printed = postgres.execute("SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'").fetchall()
     for name, query in printed:
-        try:
-            assert sorted(map(str, db.execute(query))) == sorted(map(str, db.execute(f"TABLE {name}"))), query
-        except errors.SyntaxError as error:
-            raise KnownIssue(query) from error
+        assert sorted(map(str, db.execute(query))) == sorted(map(str, db.execute(f"TABLE {name}"))), query
+
+
+def test_fetch_takes_an_expression_for_its_count(db):
+    db.execute("CREATE TABLE ranks (n INT); INSERT INTO ranks VALUES (1), (2), (2), (3)")
+    query = "SELECT n FROM ranks ORDER BY n FETCH FIRST ({}) ROWS {}"
+    assert db.execute(query.format("%s::INTEGER", "WITH TIES"), [2]).fetchall() == [(1,), (2,), (2,)]
+    db.execute(f"CREATE MATERIALIZED VIEW tied AS {query.format('1 + 1', 'WITH TIES')}")
+    db.execute(f"CREATE MATERIALIZED VIEW cut AS {query.format('1 + 1', 'ONLY')}")
+    assert db.execute("SELECT (SELECT count(*) FROM tied), (SELECT count(*) FROM cut)").fetchall() == [(3, 2)]
+    assert "FETCH FIRST (1 + 1) ROWS WITH TIES" in db.execute("SELECT pg_get_viewdef('tied'::regclass)").fetchone()[0]

@@ -208,7 +208,7 @@ def test_sequences_give_the_values_that_they_give_in_postgresql(db, postgres, sc
         statements = [*script.split(";"), "SELECT * FROM t ORDER BY id, n", "SELECT nextval('s')"]
         return [cursor.fetchall() for cursor in map(connection.execute, statements) if cursor.description]
 
-    with psycopg.connect(postgres, autocommit=True, options="-c statement_timeout=0") as reference:
+    with psycopg.connect(postgres, autocommit=True) as reference:
         assert answers(db) == answers(reference)
 
 

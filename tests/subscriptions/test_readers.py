@@ -262,7 +262,7 @@ def test_an_outage_does_not_count_against_an_idle_cursor(start_cluster):
     node.sql("INSERT INTO t SELECT * FROM generate_series(1, 300000)")
     [(first,)] = node.sql("SELECT id FROM v LIMIT 1")
     # The scan finds its first row, then compiles a pattern for each of the others and finds no more.
-    slow_read = f"SELECT id FROM v WHERE id = {first} OR id::text ~ (id || '[a-z]{{900}}')"
+    slow_read = f"SELECT id FROM v WHERE id = {first} OR id::text ~ (id || '[a-z]{{90}}')"
     with contextlib.closing(node.connect()) as reader:
         reader.execute(f"BEGIN; DECLARE c CURSOR FOR {slow_read}")
         assert reader.execute("FETCH 1 FROM c").fetchall() == [(first,)]

@@ -31,7 +31,7 @@ RETURNED = ["", " RETURNING a, b, n, s, d, twice", " RETURNING t.n + 1, upper(s)
 def test_random_upserts_change_and_return_what_postgresql_does(cluster, postgres, key):
     chance, codes = random.Random(key), set()
     with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
-        theirs.must("SET statement_timeout = 0; DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        theirs.must("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
         for db in (ours, theirs):
             db.must(TABLE.format(key=key) + "; CREATE TABLE other (n INT)")
         for _ in range(40):
@@ -79,3 +79,30 @@ def test_a_long_upsert_counts_its_rows_and_fails_whole_for_a_key_at_both_its_end
     assert db.execute(f"{insert}, (-1, 4), (-1, 5) ON CONFLICT DO NOTHING RETURNING *").fetchall() == [(-1, 4)]
     assert db.execute("SELECT count(*), sum(n) FROM t").fetchall() == [(200_001, 200_012)]
     assert db.execute("INSERT INTO t (n) VALUES (7), (7) ON CONFLICT DO NOTHING").rowcount == 0
+
+
+@pytest.mark.parametrize(
+    "clause", ["DO NOTHING", "(id) DO UPDATE SET n = t.n + 1", "(id) DO UPDATE SET n = (SELECT count(*) FROM t) WHERE false"]
+)
+def test_a_proposed_row_must_keep_the_constraints_even_if_it_is_left_out(cluster, postgres, clause):
+    table = """CREATE DOMAIN grams AS INT CHECK (VALUE > 0);
+        CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL CHECK (n < 9), s VARCHAR(2), g grams,
+                        twice INT GENERATED ALWAYS AS (2 * n) STORED CHECK (twice <> 8));
+        CREATE TABLE other (id INT, n INT); INSERT INTO other VALUES (1, 1), (7, NULL), (8, 99);
+        INSERT INTO t VALUES (1, 1, 'a', 1), (2, 2, 'b', 2)"""
+    rows = ["1, NULL, 'a', 1", "1, 9, 'a', 1", "1, 1, 'abc', 1", "1, 1, 'a', 0", "1, 4, 'a', 1", "1, 1, 'éé', NULL"]
+    shapes = ["VALUES ({})", "VALUES (2, 2, 'b', 2), ({})", "SELECT {} FROM other WHERE id = 1"]
+    sources = [shape.format(row) for row in rows for shape in shapes]
+    sources += ["(id) VALUES (1)", "(id, n) SELECT o.id, o.n FROM other o JOIN t USING (id)", "SELECT 1, 99 WHERE false"]
+    codes = set()
+    with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(postgres)) as theirs:
+        theirs.must("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        for db in (ours, theirs):
+            db.must(table)
+        for source in sources:
+            insert = f"INSERT INTO t {source} ON CONFLICT {clause}"
+            for statement in [insert, "BEGIN", f"{insert} RETURNING id", "COMMIT", "SELECT * FROM t ORDER BY id"]:
+                got, wanted = ours.run(statement), theirs.run(statement)
+                assert got.code == wanted.code and not difference(got, wanted, ordered=True), (insert, statement)
+                codes.add(got.code)
+    assert codes == {None, "22001", "23502", "23514"}

@@ -6,7 +6,7 @@ import pytest
 from harness import Producer, deltrie, eventually
 from harness.users import has_salted_password
 from samples import ARCHIVES, BACKUPS, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
-from samples import answers, behaviour, format_of, loader, lone_node, objects_behave, unpack
+from samples import answers, behaviour, events, format_of, loader, lone_node, objects_behave, unpack
 
 QUERIES = [
     "SELECT * FROM kinds",
@@ -32,6 +32,14 @@ def expected(cluster):
     return rows
 
 
+@pytest.fixture
+def scans_dropped(cluster):
+    """The shared cluster is emptied a table at a time, but those of late rows and closed windows go only with their owner."""
+    yield
+    cluster[0].sql("DROP TABLE IF EXISTS scans CASCADE")
+
+
+@pytest.mark.usefixtures("scans_dropped")
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
 def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
     _, dump = unpack(archive, tmp_path)
@@ -40,13 +48,16 @@ def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
     assert contents(cluster[0]) == expected
 
 
+@pytest.mark.usefixtures("scans_dropped")
 @pytest.mark.parametrize("archive", ARCHIVES[1:], ids=lambda archive: archive.name)
 def test_what_is_loaded_from_a_dump_behaves_as_it_did(archive, cluster, tmp_path):
-    _, dump = unpack(archive, tmp_path)
+    folder, dump = unpack(archive, tmp_path)
     loaded = deltrie("load", dump, "--at", cluster[0].address)
     assert loaded.returncode == 0, loaded.stderr
     assert answers(cluster[0], PROBES) == json.loads((tmp_path / "behaviour.json").read_text())["administrator"]
     assert objects_behave(cluster[0], dump)
+    if format_of(folder) >= events.FIRST_FORMAT:
+        events.check(cluster[0])
 
 
 @pytest.mark.parametrize("archive", BACKUPS, ids=lambda archive: archive.name)
@@ -58,6 +69,10 @@ def test_the_backup_of_every_format_is_restored(archive, start_cluster, expected
     assert contents(node) == expected
     with Producer(node, "latest", "loader") as producer:
         assert producer.last_saved()["seq"] == 1
+    if archive != BACKUPS[0]:
+        events.check(node)
+        # Only that first backup has a hash of her password, though none of their clusters had credentials.
+        node.sql("ALTER USER ann PASSWORD 'her words'")
     with node.connect(user="ann", password="her words") as ann:
         assert ann.execute("SELECT count FROM notes WHERE note = 'changed'").fetchall() == [(1,)]
 
@@ -88,6 +103,7 @@ def test_folders_from_the_second_format_on_behave_as_they_did_and_the_rest_are_r
     first, *readable = [unpack(archive, tmp_path / archive.name)[0] for archive in ARCHIVES]
     assert format_of(readable[-1]) == format_of(cluster[0].dir), "the current format has no sample"
     for folder in readable:
+        has_events = format_of(folder) >= events.FIRST_FORMAT
         node = lone_node(folder)
         node.start()
         try:
@@ -97,6 +113,8 @@ def test_folders_from_the_second_format_on_behave_as_they_did_and_the_rest_are_r
                 assert producer.last_saved()["seq"] == 1
             assert behaviour(node) == json.loads(node.dir.with_name("behaviour.json").read_text())
             assert objects_behave(node, folder)
+            if has_events:
+                events.check(node)
             assert format_of(folder) == format_of(cluster[0].dir)
 
             eventually(lambda: not has_salted_password(folder, "never granted anything"))

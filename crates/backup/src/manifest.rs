@@ -35,6 +35,9 @@ pub struct Manifest {
     /// Sources, sinks and secrets, sealed likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub connectors: Option<serde_json::Value>,
+    /// The tables' watermarks, as the catalog saves them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_times: Option<serde_json::Value>,
     /// Each producer's last number.
     pub producers: BTreeMap<String, u64>,
     /// The tables are the sum of these.

@@ -2,8 +2,9 @@
 //!
 //! A machine that loses power says nothing, and a ping that is patient enough for a busy node takes seconds to fail.
 //! The cluster knows sooner. So a client whose node has gone quiet asks another, and leaves only on that evidence.
-//! All the clients of one [`Cluster`](crate::Cluster) share one question at a time, and ask nothing while all is well.
+//! All the clients of one [`Cluster`](crate::Cluster) share their questions, and ask nothing while all is well.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -15,11 +16,12 @@ use tonic::transport::Channel;
 use crate::{Client, Failure};
 
 /// No node is evicted for a shorter silence.
-const QUIET: Duration = Duration::from_millis(600);
+const QUIET: Duration = Duration::from_millis(400);
 /// The time between two questions, which is about how late the news comes. A producer that misses the first tick
 /// after a failure waits for all the backlog in it.
 const ASK_PERIOD: Duration = Duration::from_millis(30);
-/// The node that is asked may be dead too. After this long the next is tried.
+/// The node that is asked may be the dead one. After this long the next is tried, and after the other the first is given up.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// An evicted node may join again, so an answer is believed only for this long.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
@@ -32,11 +34,12 @@ pub(crate) struct Evictions(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    answer: Option<(Instant, Answer)>,
+    /// When each node was last said to be evicted. An informant that is cut off knows of none, and contradicts no other.
+    evicted: BTreeMap<String, Instant>,
     /// No other question is sent before this.
     next_question: Option<Instant>,
-    /// The node that gave the last answer, and the connection to it.
-    informant: Option<(usize, FlightServiceClient<Channel>)>,
+    /// The last two nodes that have answered, so that one is left for the clients of the other, with the connections to them.
+    informants: Vec<(usize, FlightServiceClient<Channel>)>,
     /// Makes each search for an informant try another node.
     searches: usize,
 }
@@ -47,11 +50,10 @@ struct Answer {
 }
 
 impl Evictions {
-    /// The nodes that were out when the cluster was last asked, if that is recent enough to go by in choosing one.
+    /// The nodes that were out recently enough to go by in choosing one.
     pub fn lately(&self) -> Vec<String> {
         let state = self.0.lock().expect("no holder panics");
-        let recent = state.answer.as_ref().filter(|(at, _)| at.elapsed() < ADVICE_LIFE);
-        recent.map_or_else(Vec::new, |(_, answer)| answer.evicted.clone())
+        state.evicted.iter().filter(|(_, at)| at.elapsed() < ADVICE_LIFE).map(|(node, _)| node.clone()).collect()
     }
 }
 
@@ -83,19 +85,20 @@ impl Client {
         }
     }
 
-    /// Goes by the last answer, and sends another question if one is due.
+    /// Goes by the last answers, and sends another question if one is due.
     fn is_evicted(&self, address: &String) -> bool {
         let mut state = self.cluster.evictions.0.lock().expect("no holder panics");
         let now = Instant::now();
         if self.cluster.nodes.len() > 1 && state.next_question.is_none_or(|due| due <= now) {
-            state.next_question = Some(now + ASK_TIMEOUT);
+            state.next_question = Some(now + ASK_AGAIN);
             let mut asker = self.cluster.client(self.node);
-            let informant = state.informant.take().filter(|(node, _)| *node != self.node);
+            let informant = state.informants.iter().position(|(node, _)| *node != self.node);
+            let informant = informant.map(|at| state.informants.remove(at));
             asker.turn = state.searches;
             state.searches += usize::from(informant.is_none());
             tokio::spawn(asker.ask_for_evictions(informant));
         }
-        state.answer.as_ref().is_some_and(|(at, answer)| now < *at + ANSWER_LIFE && answer.evicted.contains(address))
+        state.evicted.get(address).is_some_and(|at| now < *at + ANSWER_LIFE)
     }
 
     async fn ask_for_evictions(mut self, informant: Option<(usize, FlightServiceClient<Channel>)>) {
@@ -105,12 +108,17 @@ impl Client {
         }
         let asked = Instant::now();
         let answer = timeout(ASK_TIMEOUT, self.act("evicted", String::new())).await;
-        let answer = answer.ok().and_then(|answer| serde_json::from_value(answer.ok()?.pop()?).ok());
+        let answer = answer.ok().and_then(|answer| serde_json::from_value::<Answer>(answer.ok()?.pop()?).ok());
         let mut state = self.cluster.evictions.0.lock().expect("no holder panics");
-        state.next_question = Some(asked + ASK_PERIOD);
-        if let Some(answer) = answer {
-            state.answer = Some((Instant::now(), answer));
-            state.informant = self.flight.take().map(|flight| (self.node, flight));
+        state.next_question = state.next_question.min(Some(asked + ASK_PERIOD));
+        if let Some(Answer { evicted }) = answer {
+            state.evicted.retain(|_, at| at.elapsed() < ADVICE_LIFE);
+            state.evicted.extend(evicted.into_iter().map(|node| (node, Instant::now())));
+            state.informants.retain(|(node, _)| *node != self.node);
+            state.informants.extend(self.flight.take().map(|flight| (self.node, flight)));
+            if state.informants.len() > 2 {
+                state.informants.remove(0);
+            }
         }
     }
 }

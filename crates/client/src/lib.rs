@@ -47,6 +47,8 @@ const SILENCE: Duration = Duration::from_secs(60);
 pub const TIME_LIMIT: Duration = Duration::from_secs(300);
 /// A client changes nodes no more often than this.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The fractions of its multiples are evenly spread, however few are taken.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
 const WINDOW_BYTES: u32 = 4 << 20;
 
 /// The nodes that requests may go to.
@@ -84,6 +86,7 @@ impl Cluster {
             node: client % self.nodes.len(),
             home: client % self.nodes.len(),
             returned: None,
+            crowded: BTreeMap::new(),
             turn: client / self.nodes.len(),
             moved: None,
             flight: None,
@@ -100,6 +103,8 @@ pub struct Client {
     /// The node that it started at, and when it last went back to it.
     home: usize,
     returned: Option<Instant>,
+    /// The nodes that have lately said that they are crowded, and when.
+    crowded: BTreeMap<usize, Instant>,
     turn: usize,
     /// When it last changed nodes.
     moved: Option<Instant>,
@@ -119,7 +124,7 @@ impl Client {
         Self { ping_time_limit: SILENCE, flight: None, ..self }
     }
 
-    /// Leaves this node for another, if it can on another host, and one that is not evicted. The clients of one node go to different ones.
+    /// Leaves this node for another, if it can on another host, and one that is not evicted. The clients of one node scatter.
     pub async fn move_on(&mut self) {
         self.choose_another_node();
         if let Some(moved) = self.moved {
@@ -132,13 +137,15 @@ impl Client {
         let nodes = &self.cluster.nodes;
         let others = || (1..nodes.len()).map(|step| (self.node + step) % nodes.len());
         let evicted = self.cluster.evictions.lately();
-        let is_better = |&other: &usize| {
+        let drawbacks = |&other: &usize| {
             let (host, port) = &nodes[other];
-            *host != nodes[self.node].0 && !evicted.contains(&format!("{host}:{port}"))
+            (evicted.contains(&format!("{host}:{port}")), *host == nodes[self.node].0)
         };
-        let elsewhere = Vec::from_iter(others().filter(is_better));
-        let choices = if elsewhere.is_empty() { others().collect() } else { elsewhere };
-        self.node = choices.get(self.turn % choices.len().max(1)).copied().unwrap_or(self.node);
+        let fewest = others().map(|other| drawbacks(&other)).min();
+        let choices = Vec::from_iter(others().filter(|other| Some(drawbacks(other)) == fewest));
+        // Nodes are restarted in order. Clients that went to the next few would be swept along, in an ever larger heap.
+        let place = ((self.turn + 1) as f64 * GOLDEN_RATIO).fract() * choices.len() as f64;
+        self.node = choices.get(place as usize).copied().unwrap_or(self.node);
         self.turn += 1;
         self.flight = None;
     }
@@ -190,9 +197,10 @@ impl Client {
     }
 
     /// For a dump: the last number of every user's producers, at a time that is still held.
-    pub async fn dump_producers(&mut self, time: u64) -> Result<BTreeMap<String, u64>> {
-        let answers =
-            self.act_anywhere("dump producers", json!({"as_of": time, "version": repr::Version::NEWEST})).await?;
+    /// If they are to be saved `with_tables`, it fails while one of those is behind the rest of its source.
+    pub async fn dump_producers(&mut self, time: u64, with_tables: bool) -> Result<BTreeMap<String, u64>> {
+        let body = json!({"as_of": time, "with_tables": with_tables, "version": repr::Version::NEWEST});
+        let answers = self.act_anywhere("dump producers", body).await?;
         answers.into_iter().map(|answer| Ok(serde_json::from_value::<(String, u64)>(answer)?)).collect()
     }
 

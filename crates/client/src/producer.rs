@@ -51,12 +51,15 @@ struct Answer {
     /// The names that its batch was the first to use, if their columns are newer than the producer.
     #[serde(default)]
     later_names: BTreeMap<String, u64>,
+    #[serde(default)]
+    crowded: bool,
 }
 
 /// How a stream ends, unless it fails.
 enum Ending {
     Done,
-    HomeIsBack,
+    /// The client has chosen a better node.
+    Moved,
 }
 
 pub struct Producer<A: Acknowledgements> {
@@ -110,10 +113,7 @@ impl<A: Acknowledgements> Producer<A> {
         loop {
             let failure = match self.stream(&mut input).await {
                 Ok(Ending::Done) => return Ok(()),
-                Ok(Ending::HomeIsBack) => {
-                    self.client.go_home();
-                    continue;
-                }
+                Ok(Ending::Moved) => continue,
                 Err(Failure::Fatal(error)) => return Err(error.context(self.gave_up())),
                 Err(failure) => failure,
             };
@@ -150,7 +150,11 @@ impl<A: Acknowledgements> Producer<A> {
                     self.accept(&answer.app_metadata)?;
                     // Only now, when the name is known to be its own: an idle producer must not take it back from a successor.
                     if more && sighting.as_ref().is_some_and(Sighting::is_current) {
-                        return Ok(Ending::HomeIsBack);
+                        self.client.go_home();
+                        return Ok(Ending::Moved);
+                    }
+                    if more && self.answered.crowded && self.client.leave_crowded_node() {
+                        return Ok(Ending::Moved);
                     }
                 }
                 latest = &mut watching, if self.client.is_away() => {

@@ -33,6 +33,8 @@ struct Label {
     time: u64,
     /// Only a time's last batch has one.
     token: Option<String>,
+    #[serde(default)]
+    crowded: bool,
 }
 
 struct Subscription<C> {
@@ -62,7 +64,7 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
         progress: Instant::now(),
     };
     loop {
-        let Err(failure) = subscription.stream().await;
+        let Err(failure) = subscription.stream().await else { continue };
         if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > TIME_LIMIT {
             return Err(failure).context(format!("the subscriber to `{}` gave up", subscription.query));
         }
@@ -73,7 +75,8 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
 }
 
 impl<C: Changes> Subscription<C> {
-    async fn stream(&mut self) -> Result<Infallible, Failure> {
+    /// Succeeds if the client has chosen a better node.
+    async fn stream(&mut self) -> Result<(), Failure> {
         if self.needs_snapshot {
             let query = self.query.trim_end().trim_end_matches(';');
             let same_columns =
@@ -86,7 +89,7 @@ impl<C: Changes> Subscription<C> {
             let next = async { Ok(timeout(SILENCE, messages.try_next()).await??) };
             let Some(message) = unless(self.client.until_evicted(Instant::now()), next).await? else { break };
             let DecodedPayload::RecordBatch(rows) = &message.payload else { continue };
-            let Label { time, token } =
+            let Label { time, token, crowded } =
                 serde_json::from_slice(&message.app_metadata()).context("cannot read a batch's time")?;
             if time < self.held || (time == self.held && !self.needs_snapshot) {
                 return Err(anyhow!("time {time} came after time {} was complete", self.held).into());
@@ -99,6 +102,9 @@ impl<C: Changes> Subscription<C> {
                 self.changes.complete(time)?;
                 self.ticket["after"] = token.into();
                 (self.held, self.needs_snapshot, self.progress) = (time, false, Instant::now());
+                if crowded && self.client.leave_crowded_node() {
+                    return Ok(());
+                }
             }
         }
         Err(Failure::Broken("a node ended a subscription".to_owned()))

@@ -1,7 +1,7 @@
 //! Kafka, as a source and as a sink: the options and the errors that both have.
 
 mod decode;
-mod encode;
+pub mod encode;
 mod inquiry;
 mod messages;
 mod native;

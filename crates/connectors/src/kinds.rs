@@ -24,6 +24,8 @@ pub struct New {
     pub table: Option<Arc<Relation>>,
     /// That of the session that runs the statement.
     pub zone: Zone,
+    /// What it is to be, but for what the check adds.
+    pub draft: Connector,
     /// What it was so far, if it exists.
     pub existing: Option<Arc<Connector>>,
 }

@@ -14,8 +14,10 @@ pub mod options;
 pub mod postgres;
 mod runner;
 mod sink;
+mod spill;
 mod statements;
 pub mod task;
+pub mod verify;
 pub mod writer;
 
 use std::convert::Infallible;
@@ -28,5 +30,6 @@ pub use statements::execute;
 /// Runs the tasks that fall to this node. It is boxed so that it is compiled in this crate, and not in its caller.
 pub fn run(frontend: Arc<Frontend>) -> BoxFuture<'static, Infallible> {
     memory::set_limit(frontend.node.memory().limit_bytes());
+    sql::Connector::check_tables_with(kafka::source::check_altered);
     Box::pin(runner::run(frontend))
 }

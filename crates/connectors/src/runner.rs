@@ -109,7 +109,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
     }
 }
 
-/// Ends once the connector is paused or gone.
+/// Ends once the connector is paused, altered or gone.
 async fn keep_trying(frontend: Arc<Frontend>, id: u64, index: u32) {
     let node = &frontend.node;
     let (mut pause, mut last_message) = (MIN_RETRY_PAUSE, String::new());
@@ -130,6 +130,11 @@ async fn keep_trying(frontend: Arc<Frontend>, id: u64, index: u32) {
             Ok(_) => attempt(&task).await,
             Err(error) => error,
         };
+        // To be altered is no failure. The next review starts it again.
+        let is_altered = |now: &Arc<Connector>| now.system == System::Kafka && now.reloads != task.connector.reloads;
+        if node.known_catalog().connector_by_id(id).is_some_and(is_altered) {
+            return;
+        }
         if task.has_reported.load(Relaxed) && began.elapsed() > pause {
             (pause, last_message) = (MIN_RETRY_PAUSE, String::new());
         }

@@ -79,6 +79,8 @@ pub(crate) struct Delivered {
 
 /// The destination does not have the rows that it was given.
 pub(crate) const DIVERGED: SqlState = SqlState::DATA_CORRUPTED;
+/// A sink that only appends has met a row that goes.
+pub(crate) const RETRACTED: SqlState = SqlState::new(b"09000");
 const NOT_UNIQUE: SqlState = SqlState::CARDINALITY_VIOLATION;
 const OWED: SqlState = SqlState::DATA_EXCEPTION;
 
@@ -102,7 +104,7 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             Err(error) if error.sqlstate == DIVERGED && !D::CAN_START_OVER => return Err(Failure::Stop(error)),
             opened => opened?,
         };
-        let start = match start_of::<D>(sink, held, delivered)? {
+        let start = match start_of::<D>(sink, held, delivered, skips_snapshot(&task.options)?)? {
             Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
             Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,
             start => start,
@@ -116,6 +118,9 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
         };
         let mut delivery = Delivery { task, destination, committed: None, has_read: false };
         let Err(error) = delivery.follow(&feed, start).await;
+        if error.sqlstate == RETRACTED {
+            return Err(Failure::Stop(error));
+        }
         let has_bad_rows = [NOT_UNIQUE, OWED].contains(&error.sqlstate);
         if has_bad_rows && delivery.committed.is_some() && !feed.merge {
             let hint = "Mend the rows, and then let the sink pass over that time: ALTER SINK ... SET (merge = true), and RESUME.";
@@ -154,6 +159,11 @@ pub(crate) async fn note_if_missing(task: &Task, mut notes: Vec<(String, String)
     if notes.is_empty() { Ok(()) } else { task.alter(add).await }
 }
 
+/// Whether it delivers only the changes after its creation.
+pub(crate) fn skips_snapshot(options: &Options) -> Result<bool> {
+    Ok(options.one_of("snapshot", &["true", "false"])? == Some("false"))
+}
+
 /// The key that must be seen to tell all rows apart, where the destination would not notice.
 fn checked_key(system: System, options: &Options, columns: &Columns) -> Result<Option<Vec<usize>>> {
     match system {
@@ -163,7 +173,12 @@ fn checked_key(system: System, options: &Options, columns: &Columns) -> Result<O
 }
 
 /// `held` is a time that the destination has once confirmed, unless it is that of the sink's creation.
-fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delivered>) -> Result<Start, Failure> {
+fn start_of<D: Destination>(
+    sink: Identity,
+    held: Time,
+    delivered: Option<Delivered>,
+    skips_snapshot: bool,
+) -> Result<Start, Failure> {
     let error = |message: &str, hint: &str| Error::new(node::OUT_OF_SEQUENCE, message).with_hint(hint);
     let has_forgotten = |time| !D::CAN_START_OVER && held > sink.created.max(time);
     // A copy that is behind may have answered, so it is asked again.
@@ -189,6 +204,7 @@ fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delive
         Some(_) => Err(Failure::Stop(occupied("another sink has written to the destination"))),
         None if D::CAN_START_OVER => Ok(Start::Snapshot),
         None if has_forgotten(Time::MIN) => Err(forgotten),
+        None if skips_snapshot => Ok(Start::After(sink.created)),
         None => Ok(Start::SnapshotAt(sink.created)),
     }
 }

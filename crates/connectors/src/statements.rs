@@ -19,14 +19,14 @@ use sql::{
 use crate::kinds::{self, Checked, New};
 use crate::migration::COPY_FAILED;
 use crate::options::{Options, invalid};
-use crate::postgres;
 use crate::sink::REPLACE_OPTION;
 use crate::task::changed_to;
 use crate::writer::REJECTED_COLUMNS;
+use crate::{kafka, postgres};
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new(b"42710");
 /// The options of a source that are really those of its table.
-const TABLE_OPTIONS: [&str; 3] = ["expires_at", "key", "retain"];
+const TABLE_OPTIONS: [&str; 4] = ["append_only", "expires_at", "key", "retain"];
 /// It has a table of rejected records for each source that can reject any.
 const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -81,6 +81,7 @@ pub async fn execute(
         (ConnectorAction::SetOptions(options), _) => statement.set_options(&catalog, options).await,
         (ConnectorAction::Pause, _) => statement.edit(|connector| connector.is_paused = true).await,
         (ConnectorAction::Resume, _) => statement.edit(|it| (it.is_paused, it.failure) = (false, None)).await,
+        (ConnectorAction::Check { .. }, _) => Err(Error::internal("a check gives rows")),
         (ConnectorAction::Reload, _) => statement.reload(catalog.connector(*object, name)?).await,
         (ConnectorAction::AddTable(table), _) => statement.add_table(&catalog, &WrittenName::of(table)?).await,
     }
@@ -136,11 +137,14 @@ impl Execution<'_> {
     }
 
     async fn create(&self, catalog: &Catalog, definition: &ConnectorDefinition) -> Result<Vec<String>> {
-        let id = rand::random();
-        let draft = self.with_new(catalog, id, definition, &Checked::default())?.catalog;
+        let (id, mut kept) = (rand::random(), definition.clone());
+        if (self.object, kept.system, &kept.columns) == (ConnectorObject::Source, System::Kafka, &None) {
+            let options = Options::resolve(&kept.options, catalog)?;
+            kept.columns = Some(kafka::source::columns_from_registry(&options).await.map_err(|it| options.scrub(it))?);
+        }
+        let draft = self.with_new(catalog, id, &kept, &Checked::default())?.catalog;
         let draft = draft.as_ref().unwrap_or(catalog);
         let checked = self.check(draft, draft.connector(self.object, self.name)?, None).await?;
-        let mut kept = definition.clone();
         kept.options.remove(REPLACE_OPTION);
         let of_table = self.commit_altered(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
         let outcome = loaded(self.frontend, id, None).await;
@@ -185,7 +189,7 @@ impl Execution<'_> {
                 Role::Source { tables: table.into_iter().chain(rejected).collect() }
             }
             (None, System::Postgres, Some(_)) => return Err(invalid("a PostgreSQL source takes no list of columns")),
-            (None, System::Kafka, None) => return Err(invalid("a Kafka source needs a list of columns")),
+            (None, System::Kafka, None) => return Err(Error::internal("a Kafka source has its columns by now")),
         };
         Options::resolve(&options, &catalog)?;
         let catalog = catalog.with_connector(Connector {
@@ -228,6 +232,7 @@ impl Execution<'_> {
             from: if let Role::Sink { from } = &connector.role { relation(from) } else { None },
             table: connector.tables().first().and_then(relation),
             zone: self.zone.clone(),
+            draft: connector.clone(),
             existing: existing.cloned(),
         };
         kinds::check(&new).await.map_err(|error| new.options.scrub(error))
@@ -250,6 +255,9 @@ impl Execution<'_> {
             connector.notes.extend(notes.clone());
             // Leave to replace a destination is for what that has now, so it must not wait for the next connection.
             connector.reloads += u32::from(notes.contains_key(Connector::REPLACES_NOTE));
+            // No message is read by the old options once this has committed.
+            connector.reloads +=
+                u32::from((connector.object(), connector.system) == (ConnectorObject::Source, System::Kafka));
             connector.tasks = tasks.max(1);
         };
         self.edit(set).await.map(|_| notices)
@@ -397,7 +405,7 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
 
 /// Waits until a source has its snapshot, and has caught up. Fails if it stops first, or keeps failing. Gives why any of its
 /// tables has stopped. With a `table`, it also waits until that has settled, and fails if that stops.
-async fn loaded(frontend: &Frontend, id: u64, table: Option<RelationId>) -> Result<Vec<String>> {
+pub(crate) async fn loaded(frontend: &Frontend, id: u64, table: Option<RelationId>) -> Result<Vec<String>> {
     let (mut last_look, mut retrying) = (Instant::now(), Duration::ZERO);
     let canceled =
         |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));

@@ -162,8 +162,11 @@ impl Followers {
         }
     }
 
-    pub(crate) fn forget(&mut self, node: &Address) {
-        self.nodes.remove(node);
+    /// A request that was `asked` then has failed. If the node has answered a later one, it was only slow to sync.
+    pub(crate) fn note_failure(&mut self, node: &Address, asked: Instant) {
+        if self.nodes.get(node).is_some_and(|follower| follower.latest.asked <= asked) {
+            self.nodes.remove(node);
+        }
     }
 }
 
@@ -179,7 +182,7 @@ mod tests {
     }
 
     fn election(voters: u16, candidate: VoterState) -> Election {
-        let nodes = (0..voters).map(|port| Node { address: node(port), machine: port.to_string() });
+        let nodes = (0..voters).map(|port| Node { address: node(port), machine: port.to_string(), zone: None });
         Election::new(Vote::new(Ballot::default(), node(0)), VoterSet::founding(&node(0), nodes), candidate)
     }
 
@@ -199,6 +202,17 @@ mod tests {
         let state = |voter: &Address| VoterState { bad_disks: if *voter == node(0) { 1 } else { 2 }, ..WARM };
         let synced = |voter: &Address| Some((&positions[usize::from(voter.port())], state(voter)));
         assert_eq!(synced_by_quorum(&seats, 1, synced, |_| true), Some(&positions[2]));
+    }
+
+    #[test]
+    fn a_follower_is_forgotten_for_a_failed_request_only_if_it_has_answered_no_later_one() {
+        let (term, first) = (election(3, WARM).ballot, Instant::now());
+        for (failed, is_kept) in [(first, true), (first + 2 * ANSWER_LIFE, false)] {
+            let mut followers = Followers::default();
+            followers.note(&term, &node(1), Answer { asked: first + ANSWER_LIFE, state: WARM }, None, 0);
+            followers.note_failure(&node(1), failed);
+            assert_eq!(followers.get(&term, &node(1)).is_some(), is_kept);
+        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ const QUEUED_JOBS: usize = 4096;
 /// How often a running node reads its files back.
 pub(crate) const SCRUB_PERIOD: Duration = Duration::from_secs(10);
 
-/// After a vote, an election takes this many more syncs, one after another, before its winner is heard.
+/// After a vote, its winner is heard within this many syncs: the others' votes for it, and for two rivals before that.
 const SYNCS_AN_ELECTION: u32 = 3;
 const LONGEST_ELECTION: Duration = Duration::from_secs(5);
 
@@ -242,6 +242,12 @@ impl RaftLogStorage<Types> for Disk {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let started = Instant::now();
+        // That the election was won needs no sync, since a node that reads its disk drops it anyway.
+        if let Some(saved) = self.contents.lock().vote.as_mut().filter(|saved| saved.leader_id == vote.leader_id) {
+            saved.committed = vote.committed;
+            *self.election_ends.lock() = started;
+            return Ok(());
+        }
         self.edit(Edit::Vote(vote.clone())).await?;
         *self.election_ends.lock() = Instant::now() + LONGEST_ELECTION.min(started.elapsed() * SYNCS_AN_ELECTION);
         Ok(())

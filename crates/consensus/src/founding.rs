@@ -14,7 +14,7 @@ use crate::Node;
 /// A node that has lately said that its folder is empty.
 #[derive(Clone, Debug)]
 pub struct Applicant {
-    pub machine: String,
+    pub node: Node,
     /// The seed that it takes for the founder.
     pub first_seed: Address,
 }
@@ -61,9 +61,5 @@ pub fn founders(
     if cluster_may_exist {
         return Err(Wait::Cluster);
     }
-    let node = |(address, applicant): (&Address, &Applicant)| Node {
-        address: address.clone(),
-        machine: applicant.machine.clone(),
-    };
-    Ok(applicants.iter().map(node).collect())
+    Ok(applicants.values().map(|applicant| applicant.node.clone()).collect())
 }

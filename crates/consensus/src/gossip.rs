@@ -178,7 +178,7 @@ impl Heard {
         self.applicants.retain(|_, (_, at)| at.elapsed() < MEMORY);
         let Some(expect) = expect else { return Some(Err(founding::Wait::Init)) };
         let others = self.applicants.iter().map(|(address, (applicant, _))| (address.clone(), applicant.clone()));
-        let myself = (me.address.clone(), Applicant { machine: me.machine.clone(), first_seed });
+        let myself = (me.address.clone(), Applicant { node: me.clone(), first_seed });
         let may_exist = self.started.elapsed() < LISTEN || self.sign_of_cluster.is_some_and(|at| at.elapsed() < MEMORY);
         Some(founding::founders(&me.address, &self.seeds, expect, &others.chain([myself]).collect(), may_exist))
     }
@@ -243,7 +243,7 @@ impl Shared {
         let Some(cluster) = greeting.cluster else {
             match greeting.seeds.first().filter(|_| greeting.has_empty_folder).cloned() {
                 Some(first_seed) if mine.is_none() && heard.applicants.len() < MAX_APPLICANTS => {
-                    let applicant = Applicant { machine: greeting.from.machine.clone(), first_seed };
+                    let applicant = Applicant { node: greeting.from.clone(), first_seed };
                     heard.applicants.insert(from.clone(), (applicant, now));
                     heard.nodes = heard.nodes.max(greeting.nodes).max(heard.applicants.len());
                 }

@@ -1,6 +1,7 @@
 //! One term: confirming entries, keeping the seats, and logging proposals in order.
 //!
 //! One task both confirms and changes seats, so nothing is confirmed between deciding on a change and logging it.
+//! No time limit here covers a sync, so slow disks make a term slow and do not end it.
 
 use std::{
     collections::VecDeque,
@@ -20,7 +21,7 @@ use openraft::{
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
     task::JoinHandle,
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use crate::{
@@ -58,6 +59,8 @@ pub(crate) struct Office {
     pub resign: Arc<Notify>,
     /// The voter that is to lead next, if it is fit.
     pub successor: Arc<OnceLock<Address>>,
+    /// See [`crate::Log::set_dispensable`].
+    pub is_dispensable: bool,
 }
 
 /// Returns when the term is over.
@@ -161,7 +164,7 @@ impl Chair<'_> {
             let Some(seating) = raft::stored_seating(&metrics.membership_config) else { return false };
             let deposed = metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.vote != self.vote;
             let is_cut_off = !self.hears_quorum(&metrics, &seating.seats, max_silence);
-            if deposed || (is_cut_off && !self.voter.disk.election_needs_time()) {
+            if deposed || is_cut_off {
                 return false;
             }
             self.paces.observe(&metrics);
@@ -178,7 +181,7 @@ impl Chair<'_> {
                 let next = seating.seats.next(me, &wanted, |node| self.is_warm_and_prompt(&metrics, node));
                 let should_lead = wanted.contains_key(me) && seating.seats.role(me) != Some(Role::Leaving);
                 match next {
-                    Some(seats) if self.change(&seating.seats, &seats).await.is_none() => return false,
+                    Some(seats) if self.change(&seating, &seats).await.is_none() => return false,
                     None if !should_lead && self.successor().is_some() => return true,
                     _ => {}
                 }
@@ -299,6 +302,7 @@ impl Chair<'_> {
                 confirmed: self.confirmed.subscribe(),
                 resign: self.resign.clone(),
                 successor: self.successor.clone(),
+                is_dispensable: false,
             });
         }
         self.shared.news.notify_one();
@@ -312,30 +316,38 @@ impl Chair<'_> {
         wanted
     }
 
-    /// Succeeds if the metrics now show the change, or if Raft refused it and logged nothing.
-    async fn change(&self, from: &VoterSet, seats: &VoterSet) -> Option<()> {
+    /// Succeeds if the metrics now show the change, or if Raft refused it and logged nothing. It is then synced and
+    /// confirmed as any entry is.
+    async fn change(&self, from: &Seating, seats: &VoterSet) -> Option<()> {
         let raft = &self.voter.raft;
         let membership = raft::membership(seats)?;
-        let change = async {
-            if from.is_joint() || seats.is_joint() {
+        let refusal = async {
+            let written = if from.seats.is_joint() || seats.is_joint() {
                 raft.append_membership(membership, EntryPayload::Blank, []).await
             } else {
-                raft.change_membership(raft::change_of_learners(from, seats), false).await
+                raft.change_membership(raft::change_of_learners(&from.seats, seats), false).await
+            };
+            match written {
+                Ok(_) => std::future::pending().await,
+                Err(error) => error,
             }
         };
-        match timeout(CUT_OFF, change).await.ok()? {
-            Ok(written) => {
-                tracing::info!(seats = ?seats.0, "changed the seats");
-                let shown = |metrics: &Metrics| metrics.membership_config.log_id().as_ref() >= Some(&written.log_id);
-                raft.wait(Some(CUT_OFF)).metrics(shown, "changing seats").await.ok().map(drop)
+        let wait = raft.wait(Some(CUT_OFF));
+        let is_shown = |metrics: &Metrics| metrics.membership_config.log_id().as_ref() > Some(&from.at);
+        let refusal = tokio::select! {
+            shown = wait.metrics(is_shown, "changing seats") => {
+                return shown.ok().map(|_| tracing::info!(seats = ?seats.0, "changed the seats"));
             }
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => {
+            refusal = refusal => refusal,
+        };
+        match refusal {
+            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => {
                 // Raft refuses until a quorum renews its lease. Even a refusal publishes metrics, which would wake
                 // the caller to ask again at once.
                 sleep(POLL).await;
                 Some(())
             }
-            Err(error) => {
+            error => {
                 tracing::warn!(%error, "could not change the seats");
                 None
             }

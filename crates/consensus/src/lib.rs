@@ -76,6 +76,8 @@ pub struct Config {
 pub struct Node {
     pub address: Address,
     pub machine: String,
+    /// The machines that may fail together. Without one, the machine is a zone of its own.
+    pub zone: Option<String>,
 }
 
 /// Whether a node should hold a seat.

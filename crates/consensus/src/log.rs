@@ -112,6 +112,10 @@ impl Shared {
         }
     }
 
+    pub(crate) fn is_dispensable(&self) -> bool {
+        self.office.lock().as_ref().is_some_and(|office| office.is_dispensable)
+    }
+
     pub(crate) fn begin_term(&self, office: Office) {
         let term = office.term;
         *self.office.lock() = Some(office);
@@ -341,6 +345,13 @@ impl<M: Machine> Log<M> {
         if let Ok(office) = self.office(term) {
             _ = office.successor.set(successor);
             office.resign.notify_one();
+        }
+    }
+
+    /// While this is set, the followers give up on this node after a shorter silence.
+    pub fn set_dispensable(&self, term: Term, is_dispensable: bool) {
+        if let Some(office) = self.shared.office.lock().as_mut().filter(|office| office.term == term) {
+            office.is_dispensable = is_dispensable;
         }
     }
 

@@ -21,7 +21,7 @@
 
 use std::time::Duration;
 
-/// Counted from when the request was sent. It is as long as a request waits, so it turns away no prompt answer.
+/// Counted from when the request was sent. It is as long as a request waits. A voter that needs longer to sync is asked again.
 pub const ANSWER_LIFE: Duration = Duration::from_secs(2);
 
 /// What a voter was when it gave an answer.

@@ -49,6 +49,23 @@ pub struct Seating {
 /// The seats that there should be, with each one's machine.
 pub type Wanted = BTreeMap<Address, String>;
 
+struct Candidate<'a> {
+    address: &'a Address,
+    machine: &'a str,
+    zone: &'a str,
+    standing: Standing,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(address: &'a Address, machine: &'a str, zone: &'a Option<String>, standing: Standing) -> Self {
+        Self { address, machine, zone: zone.as_deref().unwrap_or(machine), standing }
+    }
+
+    fn is_up(&self) -> bool {
+        self.standing == Standing::Up
+    }
+}
+
 impl VoterSet {
     pub fn founding(founder: &Address, nodes: impl IntoIterator<Item = Node>) -> Self {
         let nodes: Vec<_> = nodes.into_iter().map(|node| (node, Standing::Up)).collect();
@@ -95,24 +112,21 @@ impl VoterSet {
         machines.iter().any(|machines| quorum::majority_is_at_risk(machines, bad_disks))
     }
 
-    /// One seat on each machine, up to seven. Two machines get two each, so that either can spare a node, and a lone
-    /// machine gets three. Those who sit stay seated where they can.
+    /// One seat on each machine, up to seven, taken from the zones in turn. Two machines get two each, so that either can
+    /// spare a node, and a lone machine gets three. Those who sit stay seated where they can.
     pub fn wanted(&self, leader: &Address, nodes: &[(Node, Standing)]) -> Wanted {
-        let seated = self.0.iter().map(|(address, seat)| (address, (seat.machine.as_str(), Standing::Up)));
-        let listed = nodes.iter().map(|(node, standing)| (&node.address, (node.machine.as_str(), *standing)));
-        let mut candidates = Vec::from_iter(seated.chain(listed).collect::<BTreeMap<_, _>>());
-        candidates.retain(|(address, (_, standing))| match standing {
+        let seated = self.0.iter().map(|(address, seat)| Candidate::new(address, &seat.machine, &None, Standing::Up));
+        let listed = nodes.iter().map(|(it, standing)| Candidate::new(&it.address, &it.machine, &it.zone, *standing));
+        let latest = BTreeMap::from_iter(seated.chain(listed).map(|it| (it.address, it)));
+        let mut candidates = Vec::from_iter(latest.into_values().filter(|it| match it.standing {
             Standing::Up => true,
-            Standing::Evicted => self.role(address).is_some_and(|role| role != Role::Learner),
+            Standing::Evicted => self.role(it.address).is_some_and(|role| role != Role::Learner),
             Standing::Leaving => false,
-        });
-        candidates.sort_by_key(|&(address, (_, standing))| {
-            let rank = (self.role(address).is_none(), self.role(address));
-            (standing != Standing::Up, address != leader, rank)
-        });
+        }));
+        candidates.sort_by_key(|it| (it.address != leader, self.role(it.address).is_none(), self.role(it.address)));
 
-        let machines: BTreeSet<_> = candidates.iter().map(|(_, (machine, _))| machine).collect();
-        let up: BTreeSet<_> = candidates.iter().filter(|(_, node)| node.1 == Standing::Up).map(|(_, n)| n.0).collect();
+        let machines = BTreeSet::from_iter(candidates.iter().map(|it| it.machine));
+        let up = BTreeSet::from_iter(candidates.iter().filter(|it| it.is_up()).map(|it| it.machine));
         let (seats, seats_a_machine) = match machines.len() {
             1 => (MIN_VOTERS, MIN_VOTERS),
             2 => (4, 2),
@@ -120,13 +134,21 @@ impl VoterSet {
             // could lose one more and still be a majority: while seats / 2 < up - 1.
             _ => ((2 * up.len()).saturating_sub(3).clamp(MIN_VOTERS, MAX_VOTERS), 1),
         };
-        let mut wanted = Wanted::new();
-        for (address, (machine, _)) in candidates {
-            if wanted.len() < seats && wanted.values().filter(|taken| *taken == machine).count() < seats_a_machine {
-                wanted.insert(address.clone(), machine.to_owned());
+        let in_zone = |chosen: &[Candidate], zone: &str| chosen.iter().filter(|it| it.zone == zone).count();
+        let mut chosen = Vec::<Candidate>::new();
+        while chosen.len() < seats {
+            candidates.retain(|it| chosen.iter().filter(|other| other.machine == it.machine).count() < seats_a_machine);
+            let order = |at: &usize| (!candidates[*at].is_up(), in_zone(&chosen, candidates[*at].zone));
+            let Some(next) = (0..candidates.len()).min_by_key(order) else { break };
+            chosen.push(candidates.remove(next));
+        }
+        // With three zones up, fewer voters are better than a zone that takes the majority with it.
+        if BTreeSet::from_iter(chosen.iter().filter(|it| it.is_up()).map(|it| it.zone)).len() >= MIN_VOTERS {
+            while let Some(extra) = chosen.iter().rposition(|it| 2 * in_zone(&chosen, it.zone) >= chosen.len()) {
+                chosen.remove(extra);
             }
         }
-        wanted
+        chosen.into_iter().map(|it| (it.address.clone(), it.machine.to_owned())).collect()
     }
 
     /// The next step towards the wanted seats, if there is one to take now. These seats must be confirmed, and so must

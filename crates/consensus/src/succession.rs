@@ -1,7 +1,7 @@
 //! When a follower gives up on its leader, and in which order the followers stand for election.
 //!
-//! It gives up at once if the leader's port refuses connections. Otherwise it waits for [`LEADER_LEASE`] of silence,
-//! plus the recent [`Lateness`], and counts only time in which it was running itself. Until then it neither stands nor
+//! It gives up at once if the leader's port refuses connections. Otherwise it waits for [`LEADER_LEASE`] of silence, or
+//! [`SHORT_LEASE`] if the leader is dispensable, plus the recent [`Lateness`]. It counts only time in which it was running itself. Until then it neither stands nor
 //! grants a pre-vote. The followers then stand in turn, so that one election is enough. If that elects nobody,
 //! Raft's random timeouts take over.
 //!
@@ -20,6 +20,8 @@ use crate::{
     voter::Voter,
 };
 
+/// No message between living virtual machines has been seen to take two thirds of this (journal 1042).
+const SHORT_LEASE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(20);
 /// Until the leader has been silent for this long, a poll each heartbeat is enough.
 const CALM_SILENCE: Duration = Duration::from_millis(200);
@@ -47,6 +49,8 @@ pub(crate) struct LeaderWatch {
     /// The silence at which the leader was given up on.
     given_up_at: Option<Duration>,
     is_refused: bool,
+    /// How much of the lease the leader has said that it does not need.
+    waived: Duration,
     turns_taken: u32,
     /// The silence until which another candidate is left alone.
     deferred_until: Duration,
@@ -70,6 +74,7 @@ impl LeaderWatch {
             pause: POLL,
             given_up_at: None,
             is_refused: false,
+            waived: Duration::ZERO,
             turns_taken: 0,
             deferred_until: Duration::ZERO,
             lateness: Lateness::default(),
@@ -77,14 +82,17 @@ impl LeaderWatch {
     }
 
     /// A silence that ended in an election counts as lateness too, so needless elections can't go on at one pace.
-    pub(crate) fn hear(&mut self, leader: &Vote) {
+    pub(crate) fn hear(&mut self, leader: &Vote, is_dispensable: bool) {
         if !self.is_refused {
             // If this process stood still, it may hear the leader before it polls.
             self.ran_late(self.counted.elapsed().saturating_sub(self.pause));
             let silence = self.silence + self.counted.elapsed().min(self.pause);
             self.lateness.observe(self.started.elapsed(), silence.saturating_sub(HEARTBEAT));
         }
-        *self = Self { leader: Some(leader.clone()), ..self.afresh() };
+        // A follower that has lately been late itself, or seen a leader be, has less reason to think this one dead.
+        let is_hasty = is_dispensable && self.lateness.get(self.started.elapsed()) < CALM_SILENCE;
+        let waived = if is_hasty { LEADER_LEASE - SHORT_LEASE } else { Duration::ZERO };
+        *self = Self { leader: Some(leader.clone()), waived, ..self.afresh() };
     }
 
     fn afresh(&self) -> Self {
@@ -99,9 +107,9 @@ impl LeaderWatch {
         self.deferred_until = self.silence + CANDIDACY;
     }
 
-    /// For a node that has just been elected: how long the last leader had been silent. It then starts afresh.
+    /// For a node that has just been elected: how long the last leader had been silent, or as good as. It then starts afresh.
     pub(crate) fn take_silence(&mut self) -> Duration {
-        let silence = self.given_up_at.unwrap_or_default();
+        let silence = self.given_up_at.map(|at| at + self.waived).unwrap_or_default();
         *self = self.afresh();
         silence
     }
@@ -127,7 +135,7 @@ impl LeaderWatch {
             return Step::LeaveToRaft;
         }
         self.silence += silent.min(self.pause + MAX_POLL_DELAY);
-        if self.is_refused || self.silence >= LEADER_LEASE + lateness {
+        if self.is_refused || self.silence + self.waived >= LEADER_LEASE + lateness {
             self.given_up_at.get_or_insert(self.silence);
         }
         let Some(given_up_at) = self.given_up_at else { return Step::Wait };
@@ -157,7 +165,11 @@ pub(crate) async fn run(shared: &Shared, voter: &Voter) {
         };
         let report_refusal = async {
             is_refused.await;
-            end_lease(shared, voter, leader.clone()).await;
+            end_lease(voter, leader.clone()).await;
+            {
+                let mut watch = shared.leader_watch.lock();
+                watch.is_refused |= watch.leader == leader;
+            }
             refusal.notify_one();
             std::future::pending().await
         };
@@ -179,12 +191,10 @@ pub(crate) async fn run(shared: &Shared, voter: &Voter) {
 }
 
 /// Raft refuses all votes during a leader's lease. It ends one early only for a handover, so this is one to nobody new.
-async fn end_lease(shared: &Shared, voter: &Voter, leader: Option<Vote>) {
+async fn end_lease(voter: &Voter, leader: Option<Vote>) {
     let Some(leader) = leader else { return };
     let address = leader.leader_id.node_id.clone();
-    let _ = voter.raft.handle_transfer_leader(TransferLeaderRequest::new(leader.clone(), address, None)).await;
-    let mut watch = shared.leader_watch.lock();
-    watch.is_refused |= watch.leader == Some(leader);
+    let _ = voter.raft.handle_transfer_leader(TransferLeaderRequest::new(leader, address, None)).await;
 }
 
 /// Says whether the next poll can wait for a heartbeat's time.
@@ -196,15 +206,18 @@ async fn poll(shared: &Shared, voter: &Voter) -> bool {
     };
     let voters = Vec::from_iter(shared.status.borrow().seats.voters().cloned());
     let is_leading = shared.status.borrow().leading.is_some();
-    let (step, is_calm) = {
+    let (step, is_calm, given_up) = {
         let mut watch = shared.leader_watch.lock();
         watch.leader.take_if(|leader| vote.is_some_and(|vote| vote.leader_id > leader.leader_id));
         let leader = watch.leader.as_ref().map(|leader| &leader.leader_id.node_id);
         let followers = Vec::from_iter(voters.iter().filter(|voter| Some(*voter) != leader));
         let rank = followers.iter().take_while(|follower| **follower != shared.me()).count();
         let silent = std::mem::replace(&mut watch.counted, Instant::now()).elapsed();
-        (watch.advance(silent, rank as u32, followers.len() as u32), watch.plan_pause(is_leading))
+        let is_hasty = watch.trusts_leader() && !watch.waived.is_zero();
+        let step = watch.advance(silent, rank as u32, followers.len() as u32);
+        (step, watch.plan_pause(is_leading), watch.leader.clone().filter(|_| is_hasty && !watch.trusts_leader()))
     };
+    end_lease(voter, given_up).await;
     voter.raft.runtime_config().elect(may_stand && step == Step::LeaveToRaft);
     if may_stand && step == Step::Stand {
         let _ = voter.raft.trigger().elect(true).await;
@@ -225,7 +238,7 @@ mod tests {
 
     fn following() -> LeaderWatch {
         let mut watch = LeaderWatch::new();
-        watch.hear(&leader());
+        watch.hear(&leader(), false);
         watch
     }
 
@@ -238,6 +251,16 @@ mod tests {
     fn followers_stand_one_after_another_once_the_lease_is_over() {
         let times = [0, 1, 2, 3].map(|rank| stands_after(&mut following(), rank));
         assert!(times[0] > LEADER_LEASE && times.is_sorted_by(|a, b| a < b), "{times:?}");
+    }
+
+    #[test]
+    fn a_dispensable_leader_is_given_up_on_sooner_but_not_twice_in_a_row() {
+        let mut watch = LeaderWatch::new();
+        let times = [(); 2].map(|()| {
+            watch.hear(&leader(), true);
+            stands_after(&mut watch, 0)
+        });
+        assert!(times[0] > SHORT_LEASE && times[0] < LEADER_LEASE && times[1] > LEADER_LEASE, "{times:?}");
     }
 
     #[test]
@@ -259,7 +282,7 @@ mod tests {
     fn a_silence_that_cost_an_election_is_sat_out_the_next_time() {
         let mut watch = following();
         let first = stands_after(&mut watch, 0);
-        watch.hear(&leader());
+        watch.hear(&leader(), false);
         assert!(stands_after(&mut watch, 0) > first + LEADER_LEASE / 2);
     }
 }

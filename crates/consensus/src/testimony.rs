@@ -72,7 +72,8 @@ mod tests {
     /// Of three voters: `w` is warm and `c` cold, `l` has voted for a later leader, and `-` is silent.
     fn is_confirmed(answers: &str, asked: Instant) -> bool {
         let nodes = Vec::from_iter((0..3).map(|port| Address::new("node", port)));
-        let voters = nodes.iter().map(|address| Node { address: address.clone(), machine: address.to_string() });
+        let voters =
+            nodes.iter().map(|address| Node { address: address.clone(), machine: address.to_string(), zone: None });
         let vote = Vote::new(Ballot::default(), nodes[0].clone());
         let claim = Claim { vote: vote.clone(), seats: VoterSet::founding(&nodes[0], voters) };
         let testimony = |answer| Testimony {

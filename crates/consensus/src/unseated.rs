@@ -39,13 +39,18 @@ pub(crate) async fn ask(shared: &Shared) -> Option<Contents> {
     with_snapshot(&shared.contents.lock(), snapshot)
 }
 
-/// Raft must not be running. After a failure the node asks again.
-pub(crate) async fn save(shared: &Shared, next: Contents) {
-    match shared.in_folder(move |folder| folder.write_log(&next).map(|_| next)).await {
-        Some(Ok(next)) => *shared.contents.lock() = next,
-        Some(Err(error)) => tracing::warn!(%error, "cannot write the consensus log, which keeps what was to be erased"),
-        None => {}
-    }
+/// A voter's file keeps the entries that it has trimmed until it is next replaced, and the leader is told only of the
+/// trimming. So a node replaces it once after it has started or sat. Says whether that is done.
+pub(crate) async fn rewrite(shared: &Shared) -> bool {
+    let contents = shared.contents.lock().clone();
+    !contents.has_had_leader() || save(shared, contents).await
+}
+
+/// Raft must not be running. Says whether it has worked. After a failure the node tries again.
+pub(crate) async fn save(shared: &Shared, next: Contents) -> bool {
+    let saved = shared.in_folder(move |folder| folder.write_log(&next).map(|_| next)).await;
+    let warn = |error: &_| tracing::warn!(%error, "cannot write the consensus log, which keeps what was to be erased");
+    saved.and_then(|saved| saved.inspect_err(warn).ok()).map(|next| *shared.contents.lock() = next).is_some()
 }
 
 fn with_snapshot(contents: &Contents, snapshot: Snapshot) -> Option<Contents> {
@@ -69,4 +74,61 @@ fn with_snapshot(contents: &Contents, snapshot: Snapshot) -> Option<Contents> {
     next.snapshot = Some(snapshot);
     assert!(next.last() >= contents.last(), "a log never goes back");
     Some(next)
+}
+
+#[cfg(test)]
+mod tests {
+    use exchange::{Address, Network, NetworkConfig};
+    use openraft::EntryPayload;
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+    use crate::folder::Folder;
+    use crate::raft::{Ballot, Command, Entry};
+    use crate::{Config, Log, Machine, Node};
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Forgetful;
+
+    impl Machine for Forgetful {
+        type Command = String;
+        type Reply = ();
+
+        fn apply(&mut self, _: String) {}
+    }
+
+    #[tokio::test]
+    async fn what_was_trimmed_just_before_a_crash_leaves_the_file_though_the_node_is_never_seated_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let [a, b] = [(); 2].map(|()| rand::random_range(2..250u8));
+        let address = Address::new(&format!("127.251.{a}.{b}"), 3100);
+        let config = Config {
+            dir: dir.path().into(),
+            me: Node { address: address.clone(), machine: "a".into(), zone: None },
+            seeds: Vec::new(),
+            bad_disks: 2,
+            disk_never_goes_back: false,
+            cluster: None,
+        };
+        let last = Position::new(Vote::new(Ballot::default(), address.clone()).leader_id, 1);
+        let payload = EntryPayload::Normal(Command(postcard::to_stdvec("sesame").unwrap().into()));
+        let entries = [Entry { log_id: last.clone(), payload }].into();
+        let contents = Contents { cluster: Some(ClusterId::random()), entries, ..Contents::default() };
+        let folder = Folder::open(&config).unwrap();
+        let trimming = postcard::to_stdvec(&vec![Edit::TrimThrough(last.clone())]).unwrap();
+        folder.write_log(&contents).unwrap().append(&trimming).unwrap();
+        let has_secret = || std::fs::read(dir.path().join("log")).unwrap().windows(6).any(|it| it == b"sesame");
+        assert!(has_secret());
+
+        let network = Network::bind(NetworkConfig::new(address)).await.unwrap();
+        let log = Log::<Forgetful>::start(config, network).await.unwrap();
+        let erased = async {
+            while has_secret() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(12 * ASKING_PERIOD, erased).await.expect("the file keeps what was trimmed");
+        log.stop().await;
+        assert_eq!(folder.read_log().unwrap().last(), Some(&last));
+    }
 }

@@ -42,11 +42,15 @@ pub(crate) struct Voter {
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
-    let mut asked = Instant::now();
+    let (mut asked, mut is_rewritten) = (Instant::now(), false);
     while !shared.is_stopping() {
         let outcome = match shared.seat() {
-            Some(cluster) => sit(&shared, cluster).await,
+            Some(cluster) => {
+                is_rewritten = false;
+                sit(&shared, cluster).await
+            }
             None if asked.elapsed() >= unseated::ASKING_PERIOD => {
+                is_rewritten = is_rewritten || unseated::rewrite(&shared).await;
                 erase(&shared).await;
                 asked = Instant::now();
                 Ok(())

@@ -5,7 +5,9 @@
 //! - A voter ignores candidates and leaders that are behind an entry that it knows to be confirmed. If a later leader
 //!   contradicts that entry, it stops.
 //! - A voter grants no pre-vote while it trusts its leader. See [`crate::succession`].
-//! - A voter on a slow disk gives an election time to end before it starts another.
+//! - A voter on a slow disk gives an election time to end before it starts another, or grants a pre-vote for one.
+//! - A candidate asks again for as long as it stands. A vote that has been synced is repeated at once, so answers are
+//!   fresh however slow the disks are.
 //! - A replica that has led may have applied entries that a later leader overwrites, so it follows nobody. It asks to
 //!   be replaced by one rebuilt from the log.
 
@@ -27,7 +29,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     Error,
@@ -36,7 +38,7 @@ use crate::{
     folder::Snapshot,
     log::Shared,
     quorum::ANSWER_LIFE,
-    raft::{Position, Types, Vote},
+    raft::{LEADER_LEASE, Position, Types, Vote},
     replica::{Confirmed, RaftSnapshot},
     trim,
     voter::Voter,
@@ -47,10 +49,14 @@ pub(crate) const RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> =
 /// The same by the link for data, for an entry so large that it would hold up heartbeats and probes.
 const BULK_RAFT: Call<(ClusterId, Request), Option<(VoterState, Reply)>> = Call::bulk("consensus.raft");
 pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A vote is renewed before it expires, but too seldom to keep its voter from standing itself.
+const ASK_AGAIN: Duration = ANSWER_LIFE.checked_div(2).unwrap();
+const _: () = assert!(ASK_AGAIN.as_millis() > LEADER_LEASE.as_millis());
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Append(AppendEntriesRequest<Types>, Option<WarmUp>),
+    /// With whether the leader is [dispensable](crate::Log::set_dispensable).
+    Append(AppendEntriesRequest<Types>, Option<WarmUp>, bool),
     Snapshot(Vote, Snapshot),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -72,7 +78,9 @@ impl Voter {
         // Taken first: an answer that Raft gave cold must not pass for warm because a later leader got in between.
         let state = shared.voter_state();
         let reply = match request {
-            Request::Append(append, warm_up) => self.append(shared, append, warm_up).await?,
+            Request::Append(append, warm_up, is_dispensable) => {
+                self.append(shared, append, warm_up, is_dispensable).await?
+            }
             Request::Snapshot(vote, snapshot) if self.may_follow(shared, &vote, &snapshot.known_entries()) => {
                 Reply::Snapshot(self.raft.install_full_snapshot(vote, snapshot.into_raft()).await.ok()?.vote)
             }
@@ -80,7 +88,12 @@ impl Voter {
             Request::PreVote(ask) => {
                 let response = self.raft.pre_vote(screen(shared, ask)?).await.ok()?;
                 if response.vote_granted {
-                    shared.leader_watch.lock().defer_to_candidate();
+                    // Raft takes no request while it syncs a vote, so this one may have waited for an election.
+                    let mut watch = shared.leader_watch.lock();
+                    if self.disk.election_needs_time() || watch.trusts_leader() {
+                        return None;
+                    }
+                    watch.defer_to_candidate();
                 }
                 Reply::Vote(response)
             }
@@ -96,6 +109,7 @@ impl Voter {
         shared: &Shared,
         append: AppendEntriesRequest<Types>,
         warm_up: Option<WarmUp>,
+        is_dispensable: bool,
     ) -> Option<Reply> {
         let entries = append.entries.iter().map(|entry| &entry.log_id);
         if !self.may_follow(shared, &append.vote, entries.chain(&append.prev_log_id).chain(&append.leader_commit)) {
@@ -104,7 +118,7 @@ impl Voter {
         let is_current =
             self.disk.contents.lock().vote.as_ref().is_none_or(|own| own.leader_id <= append.vote.leader_id);
         if is_current {
-            shared.leader_watch.lock().hear(&append.vote);
+            shared.leader_watch.lock().hear(&append.vote, is_dispensable);
         }
         self.disk.contents.lock().hear_commit(&append.vote, append.prev_log_id.as_ref(), append.leader_commit.as_ref());
         Some(match self.raft.append_entries(append).await.ok()? {
@@ -193,6 +207,13 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    /// Whether this run of Raft goes on, and has neither won with the `ballot` nor voted since. It never holds for a pre-vote.
+    fn stands_with(&self, ballot: &Vote) -> bool {
+        let is_running =
+            self.shared.voter.lock().as_ref().is_some_and(|it| Arc::ptr_eq(&it.followers, &self.followers));
+        is_running && self.disk.contents.lock().vote.as_ref() == Some(ballot)
+    }
+
     fn election(&self, ballot: &Vote) -> watch::Sender<Election> {
         let seats = self.disk.contents.lock().seating().map(|seating| seating.seats).unwrap_or_default();
         let own = self.shared.voter_state();
@@ -222,7 +243,7 @@ impl Peer {
         expected: fn(Reply) -> Option<T>,
     ) -> Result<(Answer, T), Unreachable<Types>> {
         let timeout = if matches!(request, Request::Snapshot(..)) { SNAPSHOT_TIMEOUT } else { ANSWER_LIFE };
-        let is_large = matches!(&request, Request::Append(append, _) if trim::is_oversized(&append.entries));
+        let is_large = matches!(&request, Request::Append(append, ..) if trim::is_oversized(&append.entries));
         let call = if is_large { BULK_RAFT } else { RAFT };
         let asked = Instant::now();
         let reply = self.peers.shared.network.call(&self.address, call, &(self.peers.cluster, request), timeout);
@@ -239,16 +260,31 @@ impl Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let election = self.peers.election(&ask.vote);
         let expected = |reply| if let Reply::Vote(response) = reply { Some(response) } else { None };
-        let (answer, response) = self.call(kind(ask), expected).await?;
-        if response.vote_granted {
-            election.send_modify(|election| election.grant(self.address.clone(), answer));
-            let mut watched = election.subscribe();
-            let won = tokio::time::timeout(ANSWER_LIFE, watched.wait_for(|election| election.is_won)).await;
-            if !won.is_ok_and(|won| won.is_ok()) {
-                return Err(Unreachable::from_string("too few others voted for this node").into());
+        let mut watched = election.subscribe();
+        let mut granted = None;
+        let asking = async {
+            loop {
+                let pause = sleep(ASK_AGAIN);
+                match self.call(kind(ask.clone()), expected).await {
+                    Ok((_, refusal)) if !refusal.vote_granted => return Some(refusal),
+                    Ok((answer, grant)) => {
+                        granted = Some(grant);
+                        election.send_modify(|election| election.grant(self.address.clone(), answer));
+                    }
+                    Err(_) => {}
+                }
+                pause.await;
+                if !self.peers.stands_with(&ask.vote) {
+                    return None;
+                }
             }
-        }
-        Ok(response)
+        };
+        let response = tokio::select! {
+            biased;
+            Ok(()) = async { watched.wait_for(|election| election.is_won).await.map(drop) } => granted,
+            refusal = asking => refusal,
+        };
+        response.ok_or_else(|| Unreachable::from_string("it has given no vote that counts").into())
     }
 
     fn note(&self, term: &Vote, answer: Answer, synced: Option<Position>) {
@@ -270,19 +306,21 @@ impl RaftNetworkV2<Types> for Peer {
         let warm_up = self.peers.followers.borrow().get(&term, &self.address).and_then(|follower| follower.warm_up);
         let warm_up = warm_up.filter(|it| confirmed.as_ref().is_some_and(|confirmed| confirmed.index >= it.index));
         append.leader_commit = append.leader_commit.min(confirmed);
-        let result = self.call(Request::Append(append, warm_up), |reply| match reply {
-            Reply::Synced(last) => Some(Ok(last)),
-            Reply::HigherVote(vote) => Some(Err(AppendError::HigherVote(vote))),
-            Reply::Conflict { at, hint } => {
-                Some(Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) }))
-            }
-            _ => None,
-        });
+        let asked = Instant::now();
+        let result =
+            self.call(Request::Append(append, warm_up, self.peers.shared.is_dispensable()), |reply| match reply {
+                Reply::Synced(last) => Some(Ok(last)),
+                Reply::HigherVote(vote) => Some(Err(AppendError::HigherVote(vote))),
+                Reply::Conflict { at, hint } => {
+                    Some(Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) }))
+                }
+                _ => None,
+            });
         let result = result.await;
         match &result {
             Ok((answer, Ok(synced))) => self.note(&term, *answer, synced.clone()),
             Ok((answer, Err(AppendError::Conflict { .. }))) => self.note(&term, *answer, None),
-            _ => self.peers.followers.send_modify(|followers| followers.forget(&self.address)),
+            _ => self.peers.followers.send_modify(|followers| followers.note_failure(&self.address, asked)),
         }
         Ok(result?.1)
     }

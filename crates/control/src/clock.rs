@@ -17,7 +17,7 @@ pub(crate) const fn beats(count: u32) -> Duration {
 pub(crate) const HEARTBEAT: Duration = beats(2);
 /// A neighbour that misses two heartbeats is probed. That costs one message, so it may be a false alarm.
 pub(crate) const SILENCE: Duration = beats(4);
-/// It is dead once it has also missed three probes. This is what a lost machine costs, and so what a slow one may.
+/// It is dead once it has also missed three probes. This is the most that a lost machine costs, and so what a slow one may.
 pub(crate) const MIN_SILENCE: Duration = beats(10);
 /// A pause or a sync that is this long is as long as the gap between streamed ticks, and so sets their pace.
 pub(crate) const SLOW: Duration = beats(2);

@@ -35,6 +35,7 @@ pub struct Config {
     pub dir: PathBuf,
     pub address: Address,
     pub machine: String,
+    pub zone: Option<String>,
     pub workers: u32,
     /// How much its workers can store in memory. No drain or join gives it more.
     pub capacity_bytes: u64,
@@ -125,7 +126,11 @@ impl Control {
     }
 
     async fn assemble(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
-        let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
+        let me = consensus::Node {
+            address: config.address.clone(),
+            machine: config.machine.clone(),
+            zone: config.zone.clone(),
+        };
         let scratch = config.dir.join("sync-test");
         let Config { dir, seeds, disk_never_goes_back, cluster, .. } = config;
         // On two machines the default is one copy fewer, but their quorums are the same either way.
@@ -141,6 +146,7 @@ impl Control {
         let member = Member {
             address: config.address.clone(),
             machine: config.machine.into(),
+            zone: config.zone.map(Into::into),
             copies: config.copies.map(|copies| copies.clamp(1, MAX_COPIES)),
             workers: config.workers.max(1),
             incarnation: Incarnation(rand::random()),

@@ -49,8 +49,8 @@ pub use coordinator::{MAX_OPEN_TICKS, STREAMING_TICK};
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Delay, Delays, Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{
-    Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
-    RoundCost, TableFilter, Trouble, Urgency, Vote,
+    Attachment, BroadcastCommand, Commit, CostlyRows, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure,
+    Resource, RoundCost, TableFilter, Trouble, Urgency, Vote,
 };
 pub use topology::{
     Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology, durable_key, is_durable,

@@ -35,6 +35,9 @@ impl Machine {
     /// The shares of this process's cores that others have lately taken, and that nobody has used. The second is 0 only where
     /// they can't be measured.
     pub fn taken_and_idle_percent(&self) -> (u32, u32) {
+        if let Some(simulator) = host::simulator() {
+            return simulator.taken_and_idle_percent();
+        }
         let ends = self.readings.front().zip(self.readings.back());
         ends.map_or((0, 0), |((_, first), (_, last))| last.taken_and_idle_percent_since(first))
     }

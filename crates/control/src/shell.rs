@@ -401,6 +401,7 @@ impl Shell {
                 Some(coordinator::Event::Timer)
             }),
             coordinator::Action::Seat(nodes) => self.log.set_nodes(nodes),
+            coordinator::Action::Hasten(is_dispensable) => self.log.set_dispensable(lead.term, is_dispensable),
             coordinator::Action::Resign(None) => self.log.resign(lead.term),
             coordinator::Action::Resign(Some(successor)) => {
                 self.turns.lock().offer(&successor);

@@ -16,6 +16,7 @@ use crate::{Catalog, CheckpointVote, Checkpoints, Edit, Holds, NodeId, Topology}
 
 /// An instruction to the node, to be carried out in order.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "half of all directives are commits")]
 pub enum Directive {
     /// This node is in no generation, and is let into one only once it has planned this. Then say `prepared`.
     Prepare(Preparation),
@@ -101,6 +102,8 @@ pub struct Commit {
     pub path: CriticalPath,
     /// As in [`Vote`], by this tick's votes or a later tick's.
     pub last_reopened: Time,
+    /// The members whose cores are full while the others' are not. They ask their clients to go elsewhere.
+    pub crowded: Vec<NodeId>,
     /// The catalog's version after this tick or a later one. It shows whether a tick's edit was made.
     pub catalog_version: u64,
     /// The edit of the catalog that this tick made, if any. No later tick is open then.
@@ -117,6 +120,24 @@ pub struct Pressure {
     pub spare_disk_bytes: u64,
     /// Those whose retractions wait, if deletes have room only [after a checkpoint](Headroom::AFTER_CHECKPOINT).
     pub outrun_tables: TableFilter,
+    pub costly_rows: CostlyRows,
+}
+
+/// The tables with a primary key whose rows some owner finds costly to replace. A large write to one first asks the owners.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CostlyRows {
+    pub cold_tables: TableFilter,
+    pub wide_tables: TableFilter,
+    /// In any of those.
+    pub widest_row_bytes: u64,
+}
+
+impl CostlyRows {
+    pub fn merge(&mut self, other: CostlyRows) {
+        self.cold_tables.0 |= other.cold_tables.0;
+        self.wide_tables.0 |= other.wide_tables.0;
+        self.widest_row_bytes = self.widest_row_bytes.max(other.widest_row_bytes);
+    }
 }
 
 /// A set of tables that has a fixed size, and so may seem to hold others too. Any 64 that were created in a row are told apart.
@@ -146,6 +167,7 @@ impl Default for Pressure {
             deletes: Headroom::default(),
             spare_disk_bytes: u64::MAX,
             outrun_tables: TableFilter::default(),
+            costly_rows: CostlyRows::default(),
         }
     }
 }
@@ -254,6 +276,7 @@ impl Vote {
         self.pressure.deletes = self.pressure.deletes.min(other.pressure.deletes);
         self.pressure.spare_disk_bytes = self.pressure.spare_disk_bytes.min(other.pressure.spare_disk_bytes);
         self.pressure.outrun_tables.0 |= other.pressure.outrun_tables.0;
+        self.pressure.costly_rows.merge(other.pressure.costly_rows);
         self.updates = self.updates.saturating_add(other.updates);
         self.backlog |= other.backlog;
         self.are_views_behind |= other.are_views_behind;

@@ -30,14 +30,48 @@ pub struct Incarnation(pub u64);
 
 /// A node, as it introduced itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub address: Address,
-    /// The failure domain.
+    /// No two copies of a shard are on one.
     pub machine: Arc<str>,
+    /// The machines that may fail together.
+    pub zone: Option<Arc<str>>,
     pub workers: u32,
     /// How many copies it was told that shards should have, if it was told.
     pub copies: Option<u32>,
     pub incarnation: Incarnation,
+}
+
+impl Member {
+    /// Its zone. A machine that names none is one by itself.
+    pub fn domain(&self) -> &str {
+        self.zone.as_ref().unwrap_or(&self.machine)
+    }
+}
+
+/// Stored ledgers have no field for a zone. So it follows the machine's name after a NUL, which no flag can hold.
+#[derive(Serialize, Deserialize)]
+struct StoredMember {
+    address: Address,
+    machine: String,
+    workers: u32,
+    copies: Option<u32>,
+    incarnation: Incarnation,
+}
+
+impl From<Member> for StoredMember {
+    fn from(Member { address, machine, zone, workers, copies, incarnation }: Member) -> Self {
+        let machine = zone.map_or_else(|| machine.to_string(), |zone| format!("{machine}\0{zone}"));
+        Self { address, machine, workers, copies, incarnation }
+    }
+}
+
+impl From<StoredMember> for Member {
+    fn from(StoredMember { address, machine, workers, copies, incarnation }: StoredMember) -> Self {
+        let (machine, zone) = machine.split_once('\0').map_or((&*machine, None), |(it, zone)| (it, Some(zone.into())));
+        Self { address, machine: machine.into(), zone, workers, copies, incarnation }
+    }
 }
 
 /// One worker of one member.
@@ -242,6 +276,16 @@ impl Topology {
     /// How many shards have whole copies on fewer machines than they should.
     pub fn shards_short_of_copies(&self) -> usize {
         self.shards.iter().filter(|shard| self.is_short_of_copies(shard)).count()
+    }
+
+    /// How many shards would have no whole copy left if some zone were lost. It is 0 unless the nodes name several.
+    pub fn shards_in_one_zone(&self) -> usize {
+        let named = BTreeSet::from_iter(self.members.iter().chain(&self.absent).filter_map(|it| it.zone.as_ref()));
+        let is_confined = |shard: &&Shard| {
+            let mut zones = shard.copies.iter().filter(|copy| copy.whole).map(|copy| self.member(copy.node).domain());
+            zones.next().is_some_and(|first| zones.all(|zone| zone == first))
+        };
+        if named.len() < 2 { 0 } else { self.shards.iter().filter(is_confined).count() }
     }
 
     /// How many shards have yet to reach the owner and the copies that they are to have.

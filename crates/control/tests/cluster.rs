@@ -60,6 +60,7 @@ impl Node {
             dir: folder.join(address.port().to_string()),
             address: address.clone(),
             machine: address.to_string(),
+            zone: None,
             workers: 2,
             capacity_bytes: 1 << 30,
             seeds: seeds.to_vec(),

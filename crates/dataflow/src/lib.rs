@@ -66,7 +66,7 @@ pub use saved::SpineId;
 pub use trace::Ranking;
 pub use tuning::Tuning;
 pub use worker::{
-    Advanced, ArrangementStats, Event, Image, Lag, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
-    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension,
-    UpsertTable, Worker,
+    Advanced, ArrangementStats, Changes, Event, Image, Lag, MoveLimits, Offer, Overflow, Recipe, Recomputation,
+    Residence, SMALL_INPUT_UPDATES, SavedViews, ShardSize, Shortage, SnapshotPlan, SpineChanges, SpineName,
+    SpineSchemas, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, UpsertTable, Worker,
 };

@@ -4,6 +4,7 @@
 //! and its stage is later than that of everything it reads.
 
 mod recursion;
+mod winners;
 
 pub use recursion::{Recursion, Recursive};
 
@@ -117,6 +118,8 @@ pub enum Reducer {
     Positive,
     /// Ranked rows. [`Plan::top`] reads far fewer, if there is a limit.
     Top(Top),
+    /// The first rows, with no offset and no rank, of input that is never retracted. It keeps no others.
+    Winners(Top),
     /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
     /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
     Concatenate(Vec<ColumnOrder>),
@@ -163,6 +166,8 @@ impl Top {
 pub struct Plan {
     arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     schedules: BTreeSet<ArrangementId>,
+    /// The tables from which no row is ever retracted.
+    growing: BTreeSet<ArrangementId>,
     /// For each table that has taken a staged write: its spans, and the end of the last that is no longer among them.
     staged: BTreeMap<ArrangementId, (StagedSpans, Time)>,
     /// The weight that may still be derived, if that is limited.
@@ -209,6 +214,9 @@ impl Plan {
     /// The rows are arranged in its order, and a change reads only the first of its key. A hot key is
     /// spread as in any arrangement. The first rows of its salts then meet in a second one, which is otherwise empty.
     pub fn top(&mut self, flow: Flow, key_columns: usize, top: Top) -> Result<Flow, PlanError> {
+        if let Some(rank) = top.last_rank().filter(|_| self.only_grows(&flow)) {
+            return self.winners(flow, key_columns, top, rank);
+        }
         let columns = flow.types();
         let first_rows = |ordered, part, top: Top| {
             let rank = top.with_rank.then_some((DataType::Int64, false));
@@ -242,8 +250,8 @@ impl Plan {
             None => values,
         };
         let mut schema = Schema::new(key, values)?;
-        if let Some(Reducer::Window(window)) = &reducer {
-            schema = schema.ordered(&window.order);
+        if let Some(Reducer::Window(Window { order, .. }) | Reducer::Winners(Top { order, .. })) = &reducer {
+            schema = schema.ordered(order);
         }
         if let Some(order) = order {
             check_order(order, schema.value())?;
@@ -306,7 +314,8 @@ impl Plan {
             other => (id, Arc::new(Arrangement { retain_ms, ..Arrangement::clone(other) })),
         };
         let schedules = self.schedules.iter().copied().filter(|id| retained_ms.contains_key(id)).collect();
-        Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, ..Plan::default() }
+        let growing = self.growing.iter().copied().filter(|id| retained_ms.contains_key(id)).collect();
+        Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, growing, ..Plan::default() }
     }
 
     /// Says which views are `paused`, so that workers keep nothing of them, and for which ones writes may be slowed. Whatever
@@ -398,9 +407,10 @@ impl Plan {
             Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)) => {
                 schema.key().len()
             }
-            None | Some(Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Window(_)) => {
-                flow.columns().fields().len()
-            }
+            None
+            | Some(
+                Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Winners(_) | Reducer::Window(_),
+            ) => flow.columns().fields().len(),
         };
         (column < copied_columns).then(|| flow.origin_of(column))?
     }
@@ -435,6 +445,7 @@ impl Arrangement {
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
+            Origin::Derived { reducer: Some(Reducer::Winners(_)), .. } => "winning rows",
             Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
             Origin::Derived { reducer: Some(Reducer::Pick(..)), .. } => "percentiles and modes",
             Origin::Derived { reducer: Some(Reducer::Window(_)), .. } => "window functions",
@@ -468,9 +479,10 @@ impl Reducer {
     /// The order in which it keeps each key's input, if it needs one.
     pub(crate) fn input_order(&self) -> Option<&[ColumnOrder]> {
         match self {
-            Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) | Reducer::Window(Window { order, .. }) => {
-                Some(order)
-            }
+            Reducer::Top(Top { order, .. })
+            | Reducer::Winners(Top { order, .. })
+            | Reducer::Concatenate(order)
+            | Reducer::Window(Window { order, .. }) => Some(order),
             Reducer::Pick(order, _) => Some(std::slice::from_ref(order)),
             Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => None,
         }
@@ -499,7 +511,7 @@ impl Reducer {
             Reducer::Accumulate(_) => Err(PlanError::new("every value column needs the type of its sum")),
             Reducer::Tally if values.iter().any(|value| value.nullable) => Err(PlanError::new("NULL can't be tallied")),
             Reducer::Tally => Reducer::Accumulate(vec![DataType::Int64; values.len()]).output(values),
-            Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
+            Reducer::Distinct | Reducer::Positive | Reducer::Winners(_) => Ok(values.to_vec()),
             Reducer::Concatenate(_) => {
                 if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
                     return Err(PlanError::new("only texts can be concatenated"));

@@ -115,8 +115,14 @@ impl Reader {
     }
 
     /// See [`Snapshot::estimate_probe`]. The keys must not be hot.
-    pub fn estimate_probe(&self, key_hashes: &[u64]) -> trace::ProbeEstimate {
-        self.rows.home.estimate_probe(key_hashes)
+    pub fn estimate_probe(
+        &self,
+        key_hashes: &[u64],
+        bounds: &trace::KeyBounds,
+        own_row_bytes: usize,
+        reads: &mut trace::ProbeEstimate,
+    ) -> usize {
+        self.rows.home.estimate_probe(key_hashes, bounds, own_row_bytes, reads)
     }
 
     /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.

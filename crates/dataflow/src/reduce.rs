@@ -35,7 +35,7 @@ pub use exact::Exact;
 
 use std::sync::Arc;
 
-use trace::{Batch, Read, Updates};
+use trace::{Batch, Ranking, Read, Snapshot, Updates};
 
 use crate::fault::Result;
 use crate::part::Part;
@@ -57,23 +57,27 @@ const FUEL_PER_UPDATE: usize = 8;
 const MIN_PORTION_FUEL: usize = 1_000 * FUEL_PER_UPDATE;
 /// While a key is reduced, its sort keys and its rows' counts and ranks take up to this many times its own bytes.
 const WORKING_MEMORY_FACTOR: usize = 4;
+/// To go through so many rows of a key costs about what finding the key does.
+const FEW_ROWS: u64 = 100;
 
 /// How one arrangement is reduced.
 #[derive(Clone)]
 pub(crate) enum Method {
     Upsert,
     Accumulate(Arc<Sums>),
-    /// Any other reducer, which keeps its input as its state.
+    /// Any other reducer, which keeps its input as its state. [`Reducer::Winners`] goes on from its own rows instead.
     Select(Reducer),
 }
 
 impl Method {
     /// Whether one change can make it go through a key of any size.
     pub fn is_unbounded(&self) -> bool {
-        matches!(
-            self,
-            Method::Select(Reducer::Top(_) | Reducer::Concatenate(_) | Reducer::Pick(..) | Reducer::Window(_))
-        )
+        match self {
+            // Any number of rows may tie for a rank.
+            Method::Select(Reducer::Winners(top)) => top.ranking != Ranking::RowNumber || top.limit > Some(FEW_ROWS),
+            Method::Select(reducer) => !matches!(reducer, Reducer::Distinct | Reducer::Positive),
+            Method::Upsert | Method::Accumulate(_) => false,
+        }
     }
 }
 
@@ -128,6 +132,10 @@ impl Reduction {
         }
         let rows = shards.snapshot(Part::ROWS);
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
+            Method::Select(Reducer::Winners(_)) => {
+                let contenders = shards.probed(Part::ROWS).plus(Snapshot::of(input.schema(), [input.clone()]));
+                select::changed_keys(&input, contenders, span)
+            }
             Method::Select(_) => {
                 shards.push(Part::STATE, input.clone());
                 select::changed_keys(&input, shards.probed(Part::STATE), span)
@@ -152,11 +160,14 @@ impl Reduction {
     }
 
     fn of_window(window: Window, changes: Batch, span: Span, room: Room, shards: &mut Shards) -> Reduction {
+        let pending_bytes = shards.pending_bytes();
         shards.push(Part::STATE, changes.clone());
-        let input_bytes = changes.resident_bytes();
+        // In a pass the same chunks count as pending.
+        let input_bytes = changes.resident_bytes().saturating_sub(shards.pending_bytes() - pending_bytes);
         let spines = window::Spines { changes, input: shards.probed(Part::STATE), output: shards.probed(Part::ROWS) };
-        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(room)));
-        let task = Task::new(|meter| window::reduce(window, spines, span, Outputs { meter, rows, state: None }));
+        let task = Task::new(|meter| async move {
+            Ok(vec![(Part::ROWS, window::reduce(window, spines, span, room, meter).await?)])
+        });
         Reduction { task, input_bytes }
     }
 

@@ -22,7 +22,7 @@ mod stage_summary;
 mod stage_task;
 mod verdict;
 
-pub(crate) use allowance::time_for;
+pub(crate) use allowance::time_worth;
 use allowance::{Account, Allowance};
 pub(crate) use entry::Entry;
 use members::Members;

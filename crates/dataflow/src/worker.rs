@@ -5,6 +5,7 @@
 //! for the last committed time, whatever was under way. A view that has lost key hashes lags until they are rebuilt.
 
 mod background;
+mod derive;
 mod evenness;
 mod falling_behind;
 mod image;
@@ -40,7 +41,9 @@ use crate::saved::SpineId;
 use crate::shards::{Arrangements, MergeStep};
 use crate::tuning::Tuning;
 use background::Background;
+pub use derive::{Changes, Offer, Recipe, SpineChanges, SpineName, SpineSchemas};
 use evenness::Evenness;
+pub use evenness::SMALL_INPUT_UPDATES;
 use falling_behind::Backlogs;
 pub use falling_behind::Lag;
 use image::CheckpointHold;

@@ -696,6 +696,23 @@ fn a_cheap_view_that_lags_on_a_worker_with_no_time_to_spare_slows_the_writes_and
 }
 
 #[test]
+fn under_a_lowered_allowance_a_view_is_costly_only_if_it_takes_longer_than_its_rows_stand_for() {
+    // 100 rows stand for a quarter of a second, so each update earns 20 ms.
+    for (row_ms, is_costly) in [(5, false), (50, true)] {
+        let mut plan = tables(DataType::Int64, DataType::Int64);
+        let view = slow_view(&mut plan, 0);
+        let mut cluster = Cluster::new(1, plan, 100);
+        cluster.catch_up();
+        ROW_TIME.set(Duration::from_millis(row_ms));
+        cluster.tick(rows(LEFT, integers(-200..0), 1));
+        while cluster.step().0 > 0 {}
+        // This keeps it out of the tick in which its verdict is told.
+        cluster.tick(rows(LEFT, integers(-400..-200), 1));
+        assert_eq!(cluster.workers[0].lagging_views()[&view].may_slow_writes, !is_costly, "{row_ms} ms a row");
+    }
+}
+
+#[test]
 fn a_view_that_is_costly_on_one_worker_slows_the_writes_on_none_and_nor_does_its_reader() {
     let mut plan = tables(DataType::Int64, DataType::Int64);
     let slow = slow_view(&mut plan, 0);

@@ -73,8 +73,11 @@ pub async fn run(Arguments { expect, accept_loss, remote }: Arguments) -> anyhow
             Some(InitStage::LacksDisks) if accept_loss => outcome = "The cluster has gone on without the lost disks.",
             _ => {}
         }
-        if answer.as_ref().is_ok_and(|answer| answer.ready) {
-            say!("{outcome} It is ready.");
+        if let Ok(Answer { ready: true, waiting, .. }) = &answer {
+            match waiting {
+                None => say!("{outcome} It is ready."),
+                Some(why) => say!("{outcome} It is ready for reads, but {why}."),
+            }
             return Ok(());
         }
         let reason = answer.as_ref().map_or_else(|error| format!("{error:#}"), Answer::why_not_ready);

@@ -38,9 +38,12 @@ pub struct Arguments {
     /// Lets nodes of these two builds work together, and use each other's saved views. `deltrie --version` prints a build
     #[arg(long, env = "DELTRIE_UPGRADE", value_name = "OLD,NEW")]
     upgrade: Option<Upgrade>,
-    /// The failure domain; copies go on different machines [default: the host's name, or in a container its boot id]
+    /// Copies go on different machines [default: the host's name, or in a container its boot id]
     #[arg(long, env = "DELTRIE_MACHINE")]
     machine: Option<String>,
+    /// The machines that may fail together, such as an availability zone or a rack. Copies and voters are spread over zones
+    #[arg(long, env = "DELTRIE_ZONE")]
+    zone: Option<String>,
     /// Threads that keep tables and views [default: one for each core]
     #[arg(long, env = "DELTRIE_WORKERS", value_parser = clap::value_parser!(u16).range(1..))]
     workers: Option<u16>,
@@ -164,6 +167,8 @@ fn node_config(arguments: &Arguments, credentials: Option<&Credentials>) -> node
         seeds: arguments.seeds.clone(),
         disk_never_goes_back: arguments.disk_never_goes_back,
         machine: arguments.machine.clone().or_else(host_of_container).unwrap_or_else(host_name),
+        // Kubernetes gives an empty one for a label that is missing.
+        zone: arguments.zone.clone().filter(|zone| !zone.is_empty()),
         workers: arguments.workers.map_or_else(process::cores, usize::from),
         copies: arguments.copies,
         sealing_keys: credentials.map(Credentials::sealing_keys).unwrap_or_default(),

@@ -8,6 +8,7 @@
 //! From any node to any other there is exactly one path. A value that every node merges and
 //! passes to all its neighbours is therefore counted exactly once by all.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::Member;
@@ -25,12 +26,19 @@ pub struct Shape {
     unit: u32,
     /// Into how many parts each hop but the last cuts a group.
     radices: Vec<u32>,
+    /// They pass on only their own data, unless a part has no other node.
+    spared: BTreeSet<u32>,
 }
 
 impl Shape {
     /// A shape with one hop for each of `radices`, and a last one within the groups that remain.
     pub fn new(nodes: u32, radices: &[u32]) -> Self {
-        Self { nodes, unit: 1, radices: radices.iter().map(|&radix| radix.max(1)).collect() }
+        Self { nodes, unit: 1, radices: radices.iter().map(|&radix| radix.max(1)).collect(), spared: BTreeSet::new() }
+    }
+
+    /// The same, but with others relaying in place of these nodes.
+    pub fn sparing(self, nodes: impl IntoIterator<Item = u32>) -> Self {
+        Self { spared: nodes.into_iter().collect(), ..self }
     }
 
     /// Enough hops to keep every node's neighbours few. Where members are listed machine by
@@ -52,7 +60,7 @@ impl Shape {
             groups = groups.div_ceil(radix);
             radix
         });
-        Self { nodes, unit, radices: radices.collect() }
+        Self { nodes, unit, radices: radices.collect(), spared: BTreeSet::new() }
     }
 
     pub fn nodes(&self) -> u32 {
@@ -67,8 +75,7 @@ impl Shape {
     pub fn outward(&self, hop: u8, from: u32) -> Vec<(Range<u32>, u32)> {
         let parts = self.parts(hop, self.group(hop, from));
         let own = parts.partition_point(|part| part.end <= from);
-        let offset = from - parts[own].start;
-        parts.into_iter().map(|part| (part.clone(), self.counterpart(own, offset, &part))).collect()
+        parts.iter().map(|part| (part.clone(), self.counterpart(own, from, &parts[own], part))).collect()
     }
 
     /// The nodes other than `to` that pass it data in `hop`.
@@ -76,16 +83,22 @@ impl Shape {
         let parts = self.parts(hop, self.group(hop, to));
         let target = &parts[parts.partition_point(|part| part.end <= to)];
         let senders = parts.iter().enumerate().flat_map(|(index, part)| {
-            part.clone().filter(move |from| self.counterpart(index, from - part.start, target) == to)
+            part.clone().filter(move |from| self.counterpart(index, *from, part, target) == to)
         });
         senders.filter(|&from| from != to).collect()
     }
 
-    /// The node in `part` that stands for the one at `offset` in the part numbered `own`.
-    fn counterpart(&self, own: usize, offset: u32, part: &Range<u32>) -> u32 {
-        let size = part.end - part.start;
+    /// The node in `part` that stands for `from`, whose `home` is the part numbered `own`.
+    fn counterpart(&self, own: usize, from: u32, home: &Range<u32>, part: &Range<u32>) -> u32 {
+        let (size, offset) = (part.end - part.start, from - home.start);
         // The nodes that a smaller part has no match for take turns, so none of it relays twice its share.
-        part.start + if offset < size { offset } else { (offset + own as u32 * self.unit) % size }
+        let usual = part.start + if offset < size { offset } else { (offset + own as u32 * self.unit) % size };
+        if usual == from || !self.spared.contains(&usual) {
+            return usual;
+        }
+        // Each of a spared node's senders turns to another.
+        let others = Vec::from_iter(part.clone().filter(|node| !self.spared.contains(node)));
+        others.get((own + offset as usize) % others.len().max(1)).copied().unwrap_or(usual)
     }
 
     fn group(&self, hop: u8, node: u32) -> Range<u32> {
@@ -139,12 +152,13 @@ mod tests {
 
     fn shape() -> impl Strategy<Value = Shape> {
         let machine = || prop::collection::vec(1..5u32, 1..4);
-        prop_oneof![
+        let plain = prop_oneof![
             (1..90u32, prop::collection::vec(1..9u32, 0..4))
                 .prop_map(|(workers, radices)| Shape::new(workers, &radices)),
             prop::collection::vec(machine(), 1..40).prop_map(|machines| Shape::choose(&members(&machines))),
             (machine(), 1..40usize).prop_map(|(machine, count)| Shape::choose(&members(&vec![machine; count]))),
-        ]
+        ];
+        (plain, prop::collection::vec(0..90u32, 0..40)).prop_map(|(shape, spared)| shape.sparing(spared))
     }
 
     proptest! {
@@ -186,6 +200,15 @@ mod tests {
             for (hop, node) in (0..hops).flat_map(|hop| (0..shape.nodes).map(move |w| (hop, w))) {
                 assert!(shape.outward(hop, node).len() <= 16 && shape.inward(hop, node).len() <= 16, "{shape:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_spared_node_relays_for_nobody_and_the_others_share_its_senders() {
+        let shape = Shape::choose(&members(&vec![vec![2]; 64])).sparing([3, 20, 21]);
+        for node in 0..64 {
+            let senders = if [3, 20, 21].contains(&node) { 0..=0 } else { 7..=11 };
+            assert!(senders.contains(&shape.inward(0, node).len()), "{node} hears {:?}", shape.inward(0, node));
         }
     }
 

@@ -192,6 +192,19 @@ impl Service {
                 backups::restore_users(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
+        if request.get_ref().r#type == "event times" {
+            let caller = self.caller(request.extensions(), Rights::Read)?;
+            let time = from_json("the action's body", &request.get_ref().body).map_err(status)?;
+            let times = self.frontend.event_times_at(&caller, time).await.map_err(status)?;
+            let body = (!times.is_empty()).then(|| json!(times).to_string());
+            return answers(stream::iter(body.map(|body| Ok(arrow_flight::Result::new(body)))));
+        }
+        if request.get_ref().r#type == "restore event times" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            let times = from_json("the action's body", &request.get_ref().body).map_err(status)?;
+            self.frontend.restore_event_times(&caller, times).await.map_err(status)?;
+            return answers(stream::empty());
+        }
         if request.get_ref().r#type == "restore times" {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
             let original = from_json("the action's body", &request.get_ref().body).map_err(status)?;
@@ -248,11 +261,20 @@ impl Service {
         let Producer { producer } = from_json("the action's body", &action.body)?;
         let last =
             async { self.frontend.node.last_saved(&self.frontend.access.producer(caller, &producer).await?).await };
-        Ok(match node::request(last).await? {
+        let mut answer = match node::request(last).await? {
             Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
             None => json!({ "seq": 0 }),
-        })
+        };
+        if self.frontend.node.is_crowded() {
+            answer["crowded"] = true.into();
+        }
+        Ok(answer)
     }
+}
+
+/// The end of a stream's metadata, which asks a client that knows other nodes to go to one.
+fn crowding(node: &node::Node) -> &'static str {
+    if node.is_crowded() { r#", "crowded": true"# } else { "" }
 }
 
 fn answers<T>(stream: impl Stream<Item = Result<T>> + Send + 'static) -> Answer<Answers<T>> {

@@ -104,6 +104,7 @@ impl Ports {
             never = postgres::serve(frontend.clone(), self.postgres, limits.connections, tls("postgresql")) => match never {},
             never = connectors::run(frontend.clone()) => match never {},
             never = session::expiry::expire(frontend.clone()) => match never {},
+            never = session::event_time::advance(frontend.clone()) => match never {},
             never = session::temporary::drop_abandoned(frontend.clone()) => match never {},
             never = session::upgrade::finish(frontend.clone()) => match never {},
             never = session::sealing::seal_exposed(frontend.clone()) => match never {},

@@ -64,6 +64,8 @@ pub enum Bug {
     SilentOmission,
     /// A subscriber that joins a feed does not fetch what it has missed.
     UnfetchedGap,
+    /// A long write claims its table beside a lock on one of its own keys.
+    ClaimedLockedKeys,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.
@@ -73,6 +75,8 @@ pub trait Simulator: Sync {
     fn listen(&self) -> Arrivals;
     fn connect(&self, host: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
     fn resident_bytes(&self) -> u64;
+    /// The shares of its cores that others take and that are idle, or zeros if those are unknown.
+    fn taken_and_idle_percent(&self) -> (u32, u32);
     /// What a node's arrangements may keep in memory, if that is not to follow from its limit.
     fn spill_budget_bytes(&self) -> Option<u64>;
     /// A node uses only the saved views that bear this number.
@@ -96,6 +100,11 @@ pub fn simulator() -> Option<&'static dyn Simulator> {
 /// Always false in a release build, which therefore does not contain the bug.
 pub fn is_planted(bug: Bug) -> bool {
     cfg!(debug_assertions) && simulator().is_some_and(|simulator| simulator.planted_bug() == Some(bug))
+}
+
+/// Whether any bug is, after which no invariant need hold.
+pub fn has_planted_bug() -> bool {
+    simulator().is_some_and(|simulator| simulator.planted_bug().is_some())
 }
 
 /// A threshold of size. The simulation lowers it, so that a few rows take the paths that millions would.

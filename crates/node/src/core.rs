@@ -43,6 +43,8 @@ pub struct Progress {
     pub catalog_version: u64,
     pub pressure: Pressure,
     pub checkpoints: Checkpoints,
+    /// See [`control::Commit::crowded`].
+    pub is_crowded: bool,
     /// Why the node can't go on at all.
     pub failure: Option<sql::Error>,
 }
@@ -82,6 +84,7 @@ impl Default for Progress {
                 ..Pressure::default()
             },
             checkpoints: Checkpoints::default(),
+            is_crowded: false,
             failure: None,
         }
     }
@@ -117,6 +120,13 @@ impl Core {
                 return self.progress.borrow().clone();
             }
         }
+    }
+}
+
+impl crate::Node {
+    /// Whether this node's cores are full while the others' are not, so that its clients would do better elsewhere.
+    pub fn is_crowded(&self) -> bool {
+        self.0.core.progress.borrow().is_crowded
     }
 }
 

@@ -19,11 +19,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub async fn watch(parts: Arc<Parts>) {
     let own = own_copies(&parts, &*ready_topology(&parts).await);
     let mut has_gap = own.is_empty() || own.iter().any(|copy| !copy.whole);
+    let mut last_seen = None;
     loop {
         let topology = ready_topology(&parts).await;
-        has_gap = has_gap && lacks_copies(&topology) || has_returned(&parts, &topology);
-        parts.has_healed.store(!has_gap, Relaxed);
-        tokio::time::sleep(LOOK_EVERY).await;
+        // A look goes through all the cluster's shards.
+        if last_seen.replace(topology.clone()).is_none_or(|last| !Arc::ptr_eq(&last, &topology)) {
+            has_gap = has_gap && lacks_copies(&topology) || has_returned(&parts, &topology);
+            parts.has_healed.store(!has_gap, Relaxed);
+        }
+        host::next_beat(LOOK_EVERY).await;
     }
 }
 

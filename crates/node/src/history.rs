@@ -140,6 +140,9 @@ impl History {
         let queued_ms = f64::from(demand.waited_ms).max(millis(timing.waited));
         let freshness_ms = queued_ms + millis(timing.committed + lag);
         if freshness_ms > sample.freshness_ms {
+            // The path ends as the tick commits, and this node may hear of that much later.
+            let unheard_ms = millis(timing.committed.saturating_sub(path.length()));
+            let others = [(queue, queued_ms), (Awaited::Commit, unheard_ms), (Awaited::View, millis(lag))];
             *sample = Sample {
                 freshness_ms,
                 lagging_ms: millis(lag),
@@ -147,7 +150,7 @@ impl History {
                 computing_ms: millis(timing.computed),
                 saving_ms: millis(timing.voted.saturating_sub(timing.computed)),
                 committing_ms: millis(timing.committed.saturating_sub(timing.voted)),
-                waits: waits::named(path, &self.members, [(queue, queued_ms), (Awaited::View, millis(lag))]),
+                waits: waits::named(path, &self.members, others),
                 ..*sample
             };
         }
@@ -252,6 +255,7 @@ mod tests {
         let [busy, stalled] = &history.samples()[..] else { panic!("two seconds have ended") };
         assert_eq!((busy.updates_per_s, busy.ticks, busy.full_ticks, busy.freshness_ms), (150.0, 2, 1, 590.0));
         assert_eq!(busy.lagging_ms, 500.0);
+        assert_eq!(busy.waits.iter().map(|wait| wait.ms).sum::<f64>(), busy.freshness_ms);
         assert_eq!([busy.queued_ms, busy.computing_ms, busy.saving_ms, busy.committing_ms], [70.0, 10.0, 2.0, 8.0]);
         assert_eq!((stalled.updates_per_s, stalled.freshness_ms, stalled.stalled_ms), (0.0, 1001.0, 1001.0));
     }

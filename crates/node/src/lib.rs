@@ -82,6 +82,8 @@ pub struct Config {
     pub disk_never_goes_back: bool,
     /// The failure domain.
     pub machine: String,
+    /// The machines that may fail together.
+    pub zone: Option<String>,
     pub workers: usize,
     pub copies: Option<u32>,
     pub sealing_keys: Arc<sql::SealingKeys>,
@@ -390,7 +392,7 @@ impl Node {
 
     /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.
     pub async fn position_writer(&self, name: &str, permission: Permission) -> Result<PositionWriter> {
-        PositionWriter::claim(self.0.ingest.clone(), name, permission).await
+        PositionWriter::claim(self, name, permission).await
     }
 
     /// Those of sources and sinks that run here.

@@ -161,8 +161,11 @@ impl Memory {
             if excess_bytes > 0 && now >= weight.given_back + GIVE_BACK_SPACING {
                 heap::forbid_huge_pages();
                 heap::give_back(excess_bytes as usize);
-                if resident_bytes() >= self.bytes_at(Mark::Inserts) {
-                    heap::give_back_all();
+                match resident_bytes() {
+                    bytes if bytes >= self.bytes_at(Mark::Inserts) => heap::give_back_all(),
+                    // Freed small blocks are kept for a second, and under a load they would take all the room for its ticks.
+                    bytes if bytes >= self.bytes_at(Mark::GreedyStatements) => heap::give_back_small_blocks(),
+                    _ => {}
                 }
                 (weight.used_bytes, weight.given_back) = (resident_bytes(), now);
             }

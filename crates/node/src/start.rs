@@ -126,6 +126,7 @@ fn control_config(config: &Config, memory: &Memory, folder: &Folder, store: &Sto
         dir: folder.subfolder("coordinator")?,
         address: config.address.clone(),
         machine: config.machine.clone(),
+        zone: config.zone.clone(),
         workers: config.workers.max(1) as u32,
         capacity_bytes: memory.capacity_bytes(),
         seeds: config.seeds.clone(),

@@ -49,6 +49,8 @@ pub struct Status {
     pub shards_being_copied: usize,
     /// Shards on their way to other nodes, after a join or during a drain.
     pub shards_moving: usize,
+    /// Shards whose whole copies are all in one zone, though the nodes name several.
+    pub shards_in_one_zone: usize,
     pub shards: usize,
     /// How many copies each shard should have.
     pub copies: u32,
@@ -87,11 +89,12 @@ impl From<Straggler> for StragglerStatus {
     }
 }
 
-/// One node. If it is down, did not answer, or has yet to join after a restart, only its name and machine are known.
+/// One node. If it is down, did not answer, or has yet to join after a restart, only its name, machine and zone are known.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: String,
     pub machine: String,
+    pub zone: Option<String>,
     pub up: bool,
     pub draining: bool,
     /// As `deltrie --version` prints it.
@@ -100,6 +103,8 @@ pub struct NodeStatus {
     pub version: u32,
     /// Whether it answers, but is left out because it held ticks up. It does not count as up then.
     pub shed: bool,
+    /// Whether its cores are full while the others' are not, so that it is given less to do.
+    pub crowded: bool,
     pub resident_bytes: u64,
     pub memory_limit_bytes: Option<u64>,
     pub disk_bytes: u64,
@@ -112,6 +117,10 @@ pub struct NodeStatus {
     pub cold_read_bytes: u64,
     /// What it keeps in memory of other nodes' views, since the last checkpoint.
     pub tail_bytes: u64,
+    /// The same for their tables' changes since the last checkpoint.
+    pub recent_tick_bytes: u64,
+    /// Since it started: the bytes of snapshots that it has worked out from those two, and so was not sent.
+    pub derived_bytes: u64,
     /// Input that is admitted and not yet acknowledged.
     pub queued_bytes: u64,
     /// Updates acknowledged by this node since its process started.
@@ -206,7 +215,7 @@ pub(crate) struct Meters {
     pub last_tick_micros: AtomicU64,
     pub tasks: crate::Tasks,
     /// The topology whose shards were last counted, and its counts.
-    counted: Mutex<(Weak<Topology>, (usize, usize))>,
+    counted: Mutex<(Weak<Topology>, [usize; 3])>,
     /// Each worker's last answer.
     answers: Mutex<BTreeMap<usize, WorkerStatus>>,
     /// The workers that have yet to come to a question that was given up. They are asked no more meanwhile.
@@ -215,10 +224,11 @@ pub(crate) struct Meters {
 
 impl Meters {
     /// Counted once for each topology, since they are asked for several times a second and a large cluster has many shards.
-    fn shards_short_and_moving(&self, topology: &Arc<Topology>) -> (usize, usize) {
+    fn count_shards(&self, topology: &Arc<Topology>) -> [usize; 3] {
         let mut counted = self.counted.lock();
         if counted.0.as_ptr() != Arc::as_ptr(topology) {
-            *counted = (Arc::downgrade(topology), (topology.shards_short_of_copies(), topology.shards_moving()));
+            let counts = [topology.shards_short_of_copies(), topology.shards_moving(), topology.shards_in_one_zone()];
+            *counted = (Arc::downgrade(topology), counts);
         }
         counted.1
     }
@@ -241,16 +251,19 @@ impl Parts {
     pub(crate) async fn own_status(&self) -> NodeStatus {
         let workers = join_all((0..self.workers.count()).map(|worker| self.status_of_worker(worker))).await;
         let measurements = self.core.control.outlook().measurements;
+        let crowded = self.core.progress.borrow().is_crowded;
         let (admission, disk) = (self.ingest.admission.lock(), self.replication.disk_usage());
         let cache = self.workers.spill.cache.stats();
         NodeStatus {
             address: self.config.address.to_string(),
             machine: self.config.machine.clone(),
+            zone: self.config.zone.clone(),
             up: true,
             draining: false,
             build: self.config.build.to_string(),
             version: repr::Versions::of_this_build().newest.0,
             shed: false,
+            crowded,
             measurements,
             resident_bytes: resident_bytes(),
             memory_limit_bytes: Some(self.memory.limit_bytes()),
@@ -260,6 +273,8 @@ impl Parts {
             cache_misses: cache.misses,
             cold_read_bytes: cache.read_bytes,
             tail_bytes: self.replication.tail_bytes(),
+            recent_tick_bytes: self.replication.recent_tick_bytes(),
+            derived_bytes: self.replication.derived_bytes.load(Relaxed),
             queued_bytes: admission.queued_bytes(),
             acknowledged_updates: admission.acknowledged_updates,
             ticks: self.meters.ticks.load(Relaxed),
@@ -318,7 +333,7 @@ impl Parts {
         let read_only = || (!topology.writable).then(|| "too few machines are up to save writes".to_owned());
         let full = self.core.progress.borrow().pressure.inserts.full();
         let full = full.map(|resource| format!("a node's {resource} is full, so only writes that delete are taken"));
-        let (shards_short_of_copies, shards_moving) = self.meters.shards_short_and_moving(&topology);
+        let [shards_short_of_copies, shards_moving, shards_in_one_zone] = self.meters.count_shards(&topology);
         let shed = topology.shed.iter().map(|shed| Straggler {
             address: shed.member.address.clone(),
             slowness: shed.slowness,
@@ -329,6 +344,7 @@ impl Parts {
             generation: topology.generation.0,
             shards_short_of_copies,
             shards_moving,
+            shards_in_one_zone,
             shards: topology.shards.len(),
             copies: topology.copies,
             coordinator: Some(topology.coordinator.to_string()),
@@ -398,7 +414,13 @@ impl Parts {
 }
 
 fn down(member: &Member) -> NodeStatus {
-    NodeStatus { address: member.address.to_string(), machine: member.machine.to_string(), ..NodeStatus::default() }
+    let zone = member.zone.as_deref().map(Into::into);
+    NodeStatus {
+        address: member.address.to_string(),
+        machine: member.machine.to_string(),
+        zone,
+        ..NodeStatus::default()
+    }
 }
 
 /// The name of the oldest table, view or index whose rows each arrangement holds.

@@ -28,6 +28,7 @@ impl SqlState {
     pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
     pub const INVALID_TEXT: Self = Self(*b"22P02");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
+    pub const CHECK_VIOLATION: Self = Self(*b"23514");
     pub const DEPENDENT_OBJECTS: Self = Self(*b"2BP01");
     pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
     pub const OUTCOME_UNKNOWN: Self = Self(*b"40003");

@@ -69,6 +69,8 @@ impl Frontend {
             let time = backup.time.0;
             let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
             let (version, parity) = (Some(catalog.version()), catalog.parity());
+            let event_times = Some(backup.catalog.event_times_at(backup.time)?).filter(|times| !times.is_empty());
+            let event_times = event_times.map(|times| serde_json::json!(times));
             let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
             let whole = backup.catalog.clone();
@@ -80,7 +82,7 @@ impl Frontend {
             }
             let format = Manifest::FORMAT;
             yield Report::Done(Box::new(Manifest {
-                format, time, cluster, parity, version, relations, users, connectors, producers, pieces
+                format, time, cluster, parity, version, relations, users, connectors, event_times, producers, pieces
             }));
         }
     }

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Frontend;
 use crate::sweep::Sweep;
 
-const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+pub(crate) const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_REST: Duration = Duration::from_secs(5);
 const MAX_REST: Duration = Duration::from_secs(1200);
 /// A scan reads the whole table, and is given one part in this many of the time.
@@ -31,8 +31,10 @@ pub async fn expire(frontend: Arc<Frontend>) -> Infallible {
         host::next_beat(REVIEW_PERIOD).await;
         let members = node.member_incarnations();
         let Some(position) = members.iter().position(|member| *member == node.incarnation()) else { continue };
-        let is_mine =
-            |table: &&Arc<Relation>| table.expiry.is_some() && table.id.0 as usize % members.len() == position;
+        // Events must also wait for their windows, so `event_time` sweeps those.
+        let is_mine = |table: &&Arc<Relation>| {
+            table.expiry.is_some() && table.watermark.is_none() && table.id.0 as usize % members.len() == position
+        };
         let mut earlier = std::mem::take(&mut tasks);
         for table in node.known_catalog().relations().filter(is_mine) {
             let start = || frontend.sql_runtime.spawn(keep_sweeping(node.clone(), table.clone(), turns.clone()));
@@ -50,8 +52,12 @@ async fn keep_sweeping(node: Node, table: Arc<Relation>, turns: Arc<Semaphore>) 
             Duration::ZERO
         });
         drop(turn);
-        tokio::time::sleep((REST_A_SCAN_TIME * scan_time).clamp(MIN_REST, MAX_REST)).await;
+        tokio::time::sleep(rest_after(scan_time)).await;
     }
+}
+
+pub(crate) fn rest_after(scan_time: Duration) -> Duration {
+    (REST_A_SCAN_TIME * scan_time).clamp(MIN_REST, MAX_REST)
 }
 
 /// Gives how long it waited for its scan.

@@ -12,6 +12,7 @@ mod library;
 mod lists;
 mod plan;
 mod references;
+mod routines;
 mod settings;
 mod system;
 mod tables;

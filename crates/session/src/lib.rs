@@ -6,6 +6,7 @@ pub mod access;
 pub mod activity;
 mod alter;
 pub mod backups;
+pub mod event_time;
 pub mod expiry;
 mod failing_row;
 pub mod introspection;

@@ -40,6 +40,7 @@ pub struct Facts {
     pub survey: Arc<Survey>,
     pub sources: Vec<ConnectorRow>,
     pub sinks: Vec<ConnectorRow>,
+    pub watermarks: Vec<crate::event_time::WatermarkRow>,
     pub samples: Vec<Sample>,
     pub events: Vec<Event>,
     /// The worst first. There is always one.
@@ -64,6 +65,7 @@ impl Monitor {
             survey,
             sources,
             sinks,
+            watermarks: crate::event_time::WatermarkRow::all(&catalog),
             samples,
             events: self.node.events(),
             findings,
@@ -78,7 +80,9 @@ impl Monitor {
         let failed = views.iter().filter(|view| view.state == views::State::Failed);
         let failed = failed.map(|View { kind, name, .. }| format!("The {kind} {name} has failed. Reading it says why"));
         let set_aside = catalog.set_aside().map(|(name, why)| format!("{name} is set aside: {why}"));
-        let mut lines = Vec::from_iter(failed.chain(set_aside));
+        let stuck = catalog.relations().filter(|view| catalog.closing_failure(view).is_some());
+        let stuck = stuck.map(|view| format!("The view {} can't close its windows. Reading it says why", view.name));
+        let mut lines = Vec::from_iter(failed.chain(stuck).chain(set_aside));
         for object in [Source, Sink] {
             for ConnectorRow { name, state, error, .. } in ConnectorRow::all(object, &catalog, &status.nodes) {
                 if !["starting", "snapshotting", "migrating", "running"].contains(&state) {

@@ -135,8 +135,8 @@ impl Frontend {
         }
         let carrier = Carrier::new([old.clone(), new], statement, catalog, session, node.read(None).await?.time())?;
         let copy = Copy { frontend: self, carrier: &carrier, scan: Arc::new(Scan::everything(&old)?), permission };
-        // A later retraction could not be carried to the row that it cancels.
-        if carrier.needs_new_keys() || carrier.is_volatile() {
+        // A later retraction could not be carried to the row that it cancels, or the new table's views could not take it.
+        if carrier.needs_new_keys() || carrier.is_volatile() || carrier.new.only_grows() && !old.only_grows() {
             rewrite.claim = Some(copy.claim().await?);
             copy.all().await?;
             return Ok(rewrite);

@@ -533,6 +533,11 @@ impl Transaction {
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.iter().copied()) {
             if self.shares_time() { self.note_read(relation) } else { self.check_use(relation) }?;
         }
+        if self.shares_time() {
+            let is_read =
+                |it: &Relation| self.state.read_tables.contains(&it.id) || tables.iter().any(|table| table.id == it.id);
+            reading.catalog().check_sources_whole(is_read, reading.time())?;
+        }
         self.state.has_told_time |= plan.tells_time();
         let mut writes = BTreeMap::new();
         for table in tables {

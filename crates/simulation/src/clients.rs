@@ -4,8 +4,10 @@
 //! session ends with its process or at its first refusal. Any other error than a refusal is a broken promise.
 
 mod commits;
+mod events;
 mod keys;
 mod lookups;
+mod replaced;
 mod staged;
 mod subscribers;
 
@@ -25,6 +27,7 @@ use tokio::time::sleep;
 use self::subscribers::{SUBSCRIBERS, Subscriber};
 use crate::context::{self, NodeId, chance, count, draw, ms, pick, up_to};
 use crate::history::{self, History, Insert, PASSING_VIEW, PRODUCERS, RELATIONS, Rows, SLICED, TABLES, VIEWS};
+use crate::libc_hooks;
 use crate::world::World;
 
 /// How long a client takes, at most, to see that its session is over.
@@ -49,6 +52,7 @@ pub struct State {
     sliced: &'static [&'static str],
     told: keys::Told,
     staged: staged::Told,
+    events: events::Told,
     /// Why the node that was to read everything said that it was unavailable.
     pub last_read_refusal: Option<String>,
 }
@@ -64,6 +68,15 @@ enum Role {
     KeyedWriter,
     KeyedReader,
     Stager,
+    Timekeeper,
+    Replacer,
+    KeyHolder,
+}
+
+impl Role {
+    fn reads_views(self) -> bool {
+        matches!(self, Self::Reader | Self::Subscriber(_) | Self::KeyedReader | Self::Stager | Self::Timekeeper)
+    }
 }
 
 /// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
@@ -95,6 +108,7 @@ impl Clients {
             sliced: if chance(0.25) { &SLICED } else { &[] },
             told: keys::Told::default(),
             staged: staged::Told::default(),
+            events: events::Told::default(),
             last_read_refusal: None,
         })));
         let numbered = (0..PRODUCERS).map(Role::Producer).chain((0..SUBSCRIBERS).map(Role::Subscriber));
@@ -106,6 +120,14 @@ impl Clients {
         }
         if std::env::var_os("SIMULATION_STAGED").is_some() {
             (0..3).for_each(|_| clients.clone().keep_connected(world, Role::Stager, None));
+        }
+        if std::env::var_os("SIMULATION_EVENTS").is_some() {
+            (0..5).for_each(|_| clients.clone().keep_connected(world, Role::Timekeeper, None));
+        }
+        if std::env::var_os("SIMULATION_REPLACED").is_some() {
+            for role in [Role::Replacer, Role::Replacer, Role::KeyHolder, Role::KeyHolder, Role::KeyHolder] {
+                clients.clone().keep_connected(world, role, None);
+            }
         }
         if std::env::var_os("SIMULATION_KEYS").is_some() {
             (0..4).for_each(|_| clients.clone().keep_connected(world, Role::KeyedWriter, None));
@@ -142,10 +164,13 @@ impl Clients {
                     Role::Administrator => clients.administer(&node).await,
                     Role::Committer => clients.commit(&node).await,
                     Role::Stager => clients.stage_or_check(&node).await,
+                    Role::Timekeeper => clients.use_event_time(&node).await,
+                    Role::Replacer => clients.replace_large_rows(&node).await,
+                    Role::KeyHolder => clients.hold_a_key(&node).await,
                     Role::KeyedWriter => clients.write_by_key(&node).await,
                     Role::KeyedReader => clients.look_up(&node).await,
                 };
-                outcome.unwrap_or_else(check_refusal);
+                outcome.unwrap_or_else(|error| check_refusal(role, error));
             }));
         }
         world.after(up_to(MAX_RECONNECT_TIME), move |world| self.keep_connected(world, role, session));
@@ -314,9 +339,14 @@ impl State {
     }
 }
 
-fn check_refusal(error: sql::Error) {
+fn check_refusal(role: Role, error: sql::Error) {
     let refusals =
         [node::UNAVAILABLE, node::SUPERSEDED, node::OUT_OF_RANGE, OUTCOME_UNKNOWN, SqlState::OUT_OF_MEMORY, DISK_FULL];
+    // Where each step seems to take milliseconds, any view is costly, and so is emptied when it is too far behind.
+    let has_fallen_behind = error.sqlstate == SqlState::new(b"55000") && error.message.contains("can't keep up");
+    if has_fallen_behind && role.reads_views() && libc_hooks::cpu_time_a_reading() >= ms(1) {
+        return count("refusals by costly views", 1);
+    }
     assert!(refusals.contains(&error.sqlstate) || !context::is_alive(), "a client was told: {error:?}");
     tracing::debug!(%error, "a client is refused");
     count("refusals", 1);

@@ -31,6 +31,7 @@ pub struct Surroundings {
     pub saved_views_id: u64,
     pub clock_error_ms: i64,
     pub health: Health,
+    pub taken_and_idle_percent: (u32, u32),
     /// Whether its disk fails the renaming that ends each snapshot.
     pub fails_snapshots: bool,
     /// Whether a sync of its process has failed, after which that may give up.
@@ -206,6 +207,10 @@ impl host::Simulator for Simulator {
 
     fn resident_bytes(&self) -> u64 {
         health().used_memory_bytes
+    }
+
+    fn taken_and_idle_percent(&self) -> (u32, u32) {
+        own(|it| it.taken_and_idle_percent)
     }
 
     fn saved_views_id(&self) -> u64 {

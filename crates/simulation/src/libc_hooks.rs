@@ -72,6 +72,10 @@ pub fn set_cpu_time_a_reading(time: Duration) {
     CPU_NANOS_A_READING.store(time.as_nanos() as u64, Relaxed);
 }
 
+pub fn cpu_time_a_reading() -> Duration {
+    Duration::from_nanos(CPU_NANOS_A_READING.load(Relaxed))
+}
+
 /// Runs a runtime's tasks until all are waiting, in no simulated time. Returns how long it can then be left alone.
 pub fn run_until_idle(runtime: &Runtime) -> Duration {
     TURN.take();

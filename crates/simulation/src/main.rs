@@ -14,7 +14,10 @@
 //! | `SIMULATION_LOOKUPS` | if set, adds clients that read by the short path for lookups |
 //! | `SIMULATION_COMMITS` | if set, adds two clients whose commits both write and change the catalog |
 //! | `SIMULATION_STAGED` | if set, adds clients that replace two tables by staged writes |
+//! | `SIMULATION_EVENTS` | if set, adds clients that write events, and race to raise their watermark, close windows and expire them |
+//! | `SIMULATION_REPLACED` | if set, adds producers that replace large rows, and transactions that lock single ones |
 //! | `SIMULATION_UNSAVED` | if set, one node can't write snapshots during each storm, and one that is drained never can |
+//! | `SIMULATION_CROWDED` | if set, the first storm meets a machine that is being relieved, as it does anyway in one seed of ten |
 //! | `SIMULATION_BUG` | plants a [`host::Bug`], by its name, and stops at the first seed that fails; not in a release build |
 
 #[cfg(target_os = "linux")]

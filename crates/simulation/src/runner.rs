@@ -15,7 +15,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 15] = [
+const BUGS: [Bug; 16] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
@@ -31,6 +31,7 @@ const BUGS: [Bug; 15] = [
     Bug::EarlyRows,
     Bug::SilentOmission,
     Bug::UnfetchedGap,
+    Bug::ClaimedLockedKeys,
 ];
 /// A seed takes well under a second of CPU time, so one that takes this much is in an endless loop.
 const MAX_CPU_SECONDS: u64 = 120;

@@ -36,6 +36,8 @@ const CHANCE_OF_AWAITING_COMPACTION: f64 = 0.05;
 const CHANCE_OF_LONG_STORM: f64 = 0.1;
 /// A node's snapshots may go on failing for this long after a storm, while the others' copies are filled.
 const MAX_UNSAVED_CALM: Duration = Duration::from_secs(8);
+/// A relief takes about as long as the rest of a seed.
+const SEEDS_FOR_ONE_CROWDED: u64 = 10;
 const LOOK_PERIOD: Duration = ms(100);
 
 struct Scenario {
@@ -68,6 +70,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     let shape = Shape {
         nodes,
         nodes_a_machine,
+        has_zones: seed % 5 == 4,
         workers: pick(&[&[1][..], &[1], &[1], &[2], &[1, 3, 2, 1]]),
         copies: draw(2..=max_copies),
         timer_slack_ms: pick(&[1, 7, 17, 17]),
@@ -75,9 +78,10 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     let scale_divisor = pick(&[1, 256, 256, 1024, 1024, 1024, 1024, 4096]);
     let spill_budget_bytes = [None, Some(0), None, Some(32 << 10)][seed as usize % 4];
     host::install(Box::leak(Box::new(Simulator { scale_divisor, spill_budget_bytes, bug })));
-    libc_hooks::set_cpu_time_a_reading(pick(&[ms(0), ms(0), ms(1) / 10, ms(5)]));
+    let cpu_time_a_reading = pick(&[ms(0), ms(0), ms(1) / 10, ms(5)]);
+    libc_hooks::set_cpu_time_a_reading(cpu_time_a_reading);
     network::with(|network| network.max_delay = pick(&[ms(1) / 5, ms(2), ms(20)]));
-    tracing::info!(?shape, scale_divisor, spill_budget_bytes, "seed {seed}");
+    tracing::info!(?shape, scale_divisor, spill_budget_bytes, ?cpu_time_a_reading, "seed {seed}");
 
     let mut world = World::new(shape);
     let mut scenario = Scenario {
@@ -97,6 +101,13 @@ pub fn run(seed: u64, bug: Option<Bug>) {
     (0..nodes).for_each(|node| scenario.add(node));
     if chance(0.1) {
         scenario.storm(false);
+    }
+    if nodes > 2
+        && scale_divisor > 1
+        && (seed % SEEDS_FOR_ONE_CROWDED == 6 || std::env::var_os("SIMULATION_CROWDED").is_some())
+    {
+        scenario.await_repair();
+        scenario.crowd();
     }
     for _ in 0..pick(&[1, 1, 1, 1, 1, 2]) {
         scenario.await_repair();
@@ -137,6 +148,42 @@ impl Scenario {
         if self.has_failing_snapshots && chance(0.5) {
             self.await_whole_for(READY_TIME);
         }
+    }
+
+    /// Takes one machine's cores until it begins to give its shards away. Sometimes it goes on until it begins to take them back.
+    fn crowd(&mut self) {
+        const IDLE: (u32, u32) = (0, 90);
+        let slow = self.victim();
+        tracing::info!("take the cores of n{slow}");
+        self.members.iter().for_each(|&node| context::of(node, |it| it.taken_and_idle_percent = IDLE));
+        context::of(slow, |it| it.taken_and_idle_percent = (70, 1));
+        let is_moving = |scenario: &Self| {
+            let mut nodes = scenario.members.iter().filter_map(|node| scenario.world.node(*node));
+            nodes.any(|node| node.outline().shards_moving > 0)
+        };
+        let mut next_pause = now();
+        let deadline = now() + MAX_REPAIR_TIME;
+        while !is_moving(self) {
+            assert!(now() < deadline, "n{slow} is not relieved");
+            // Ticks must be late too.
+            if now() >= next_pause {
+                self.world.pause(self.any_member(), ms(800));
+                next_pause = now() + ms(4_000);
+            }
+            self.world.run_for(LOOK_PERIOD / 5);
+        }
+        count("machines relieved", 1);
+        if chance(0.3) {
+            self.await_whole_for(Duration::ZERO);
+            context::of(slow, |it| it.taken_and_idle_percent = IDLE);
+            self.run_while(|scenario| (!is_moving(scenario)).then(|| format!("n{slow} gets no shards back")));
+            count("reliefs ended", 1);
+        }
+        if chance(0.7) {
+            self.storm(false);
+        }
+        // Otherwise a move might begin at any moment, while the cluster is taken to be whole.
+        self.members.iter().for_each(|&node| context::of(node, |it| it.taken_and_idle_percent = (0, 0)));
     }
 
     fn staying_members(&self) -> Vec<NodeId> {

@@ -30,6 +30,8 @@ pub struct Shape {
     /// Those that found it. More may join.
     pub nodes: usize,
     pub nodes_a_machine: usize,
+    /// Whether the machines are in two zones, in turn.
+    pub has_zones: bool,
     /// The nodes have these numbers of workers in turn.
     pub workers: &'static [usize],
     pub copies: u32,
@@ -158,6 +160,7 @@ impl World {
             seeds: (0..self.shape.nodes).map(address_of).collect(),
             disk_never_goes_back: false,
             machine: format!("m{}", self.machine_of(id).start),
+            zone: self.shape.has_zones.then(|| format!("z{}", id / self.shape.nodes_a_machine % 2)),
             workers: self.shape.workers[id % self.shape.workers.len()],
             copies: Some(self.shape.copies),
             sealing_keys: Default::default(),

@@ -23,9 +23,22 @@ fn a_commit_that_writes_and_changes_the_catalog_is_whole_whatever_the_faults() {
 }
 
 #[test]
+fn each_event_is_late_or_counted_once_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..30"), ("SIMULATION_EVENTS", "1")]);
+    let has_all = ["late events seen: ", "expired events seen: "].iter().all(|count| output.contains(count));
+    assert!(passed && has_all, "{output}");
+}
+
+#[test]
 fn a_staged_write_shows_whole_or_not_at_all_whatever_the_faults() {
     let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_STAGED", "1")]);
     assert!(passed && output.contains("writes published: ") && output.contains("writes abandoned: "), "{output}");
+}
+
+#[test]
+fn a_long_write_is_staged_beside_locked_keys_and_changes_none_of_them() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_REPLACED", "1")]);
+    assert!(passed && output.contains("commits beside a claim: "), "{output}");
 }
 
 #[test]
@@ -44,6 +57,12 @@ fn a_lookup_reads_one_time_and_misses_no_write_whatever_the_faults() {
 fn shards_are_copied_and_nothing_is_lost_while_their_owner_cannot_write_snapshots() {
     let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_UNSAVED", "1")]);
     assert!(passed && output.contains("failed snapshots: ") && output.contains("nodes drained: "), "{output}");
+}
+
+#[test]
+fn nothing_is_lost_whatever_faults_meet_a_machine_that_gives_its_shards_away_or_takes_them_back() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..30"), ("SIMULATION_CROWDED", "1")]);
+    assert!(passed && output.contains("machines relieved: "), "{output}");
 }
 
 #[test]
@@ -149,6 +168,11 @@ mod planted {
     #[test]
     fn a_record_that_loses_its_rows_by_sharing_a_sync_is_caught() {
         is_caught("HollowGroup");
+    }
+
+    #[test]
+    fn a_long_write_that_replaces_a_row_under_anothers_lock_is_caught() {
+        is_caught_with("ClaimedLockedKeys", &[("SIMULATION_REPLACED", "1")]);
     }
 
     #[test]

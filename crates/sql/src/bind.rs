@@ -7,10 +7,12 @@
 mod aggregate;
 mod array;
 mod as_of;
+mod between;
 mod builtin;
 mod bytes;
 mod call;
 mod character;
+mod closing;
 mod collect;
 mod conflict;
 mod constant;
@@ -45,6 +47,7 @@ mod subquery;
 mod table_function;
 mod text;
 mod time;
+mod user_function;
 mod user_type;
 mod whole_row;
 mod window;
@@ -61,6 +64,7 @@ use datafusion::execution::SessionState;
 use repr::SqlType;
 use repr::{RelationId, Time};
 
+pub use closing::Windows;
 pub use effects::{Effects, RowChange};
 pub use environment::Environment;
 pub use for_arrow::parameter_for_arrow;
@@ -68,6 +72,7 @@ pub use operator::comparison;
 pub use query::QueryClauses;
 pub use resolve::{Mention, Names, RowsCall, Site};
 pub use sequence::{SEQUENCE_FUNCTIONS, Sequences, evaluate_in_order};
+pub use user_function::is_built_in;
 pub use write::BoundWrite;
 
 use crate::budget::{self};
@@ -149,6 +154,9 @@ pub struct Binder<'a> {
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
     with: Vec<with::Named>,
+    arguments: Option<user_function::Arguments>,
+    /// Whether it binds a query or a write, and not an expression in a table's definition.
+    is_in_query: bool,
     depth: usize,
     extents: BTreeMap<usize, Extent>,
     /// Whether any text has been marked with its type.
@@ -157,6 +165,7 @@ pub struct Binder<'a> {
     /// The name of each of the environment's tables that has been bound, by the id of its first column.
     catalog_tables: BTreeMap<usize, String>,
     vectors: reference::Vectors,
+    closing: closing::Closing,
 }
 
 impl<'a> Binder<'a> {
@@ -179,6 +188,7 @@ impl<'a> Binder<'a> {
             spellings: spellings::Spellings::default(),
             is_trial: false,
             vectors: reference::Vectors::default(),
+            closing: closing::Closing::default(),
             computes_unbuilt_views: session.is_some(),
             has_barriers: false,
             drawn_constants: 0,
@@ -192,6 +202,8 @@ impl<'a> Binder<'a> {
             ids: Ids::default(),
             scopes: Vec::new(),
             with: Vec::new(),
+            arguments: None,
+            is_in_query: false,
             depth: 0,
             extents: BTreeMap::new(),
             has_marks: false,
@@ -212,7 +224,7 @@ impl<'a> Binder<'a> {
         }
         let mut outputs = bound.columns();
         outputs.extend(bound.order.iter().map(|(key, _)| key.clone()));
-        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids), ..bound }
+        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids, &mut self.gate), ..bound }
     }
 
     /// Runs `bind` one level further down the statement.

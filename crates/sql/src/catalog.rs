@@ -14,11 +14,13 @@ mod deferred;
 mod definition;
 mod drop;
 mod entries;
+mod event_time;
 mod expiry;
 mod explain;
 mod following;
 mod foreign_key;
 mod former_names;
+mod function;
 mod labels;
 mod lifetime;
 mod name;
@@ -34,6 +36,7 @@ mod salvage;
 mod sealing;
 mod sequence;
 mod set_aside;
+mod source_columns;
 mod staged_writes;
 mod standstill;
 mod succession;
@@ -57,6 +60,8 @@ pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
 pub use entries::ERASE_ENTRY;
+pub use event_time::{Emission, EventTimes, Micros, SavedEventTimes};
+pub(crate) use event_time::{WATERMARK, bad_watermark, time_like, watermark_parts};
 pub use foreign_key::Reference;
 pub use former_names::{ColumnNames, Naming, other_names_at};
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
@@ -70,6 +75,7 @@ pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
 pub use sealing::{SealingKey, SealingKeys};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
+pub use source_columns::{ColumnHistory, SourceCheck};
 pub use succession::{Retirement, StagedPart};
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
 pub use temporary::{OUTBOX_PREFIX, TEMPORARY, is_temporary};
@@ -79,7 +85,7 @@ pub use users::{Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
 use crate::lowering::Offer;
-use crate::statement::{Command, IfExists};
+use crate::statement::{CREATE_FUNCTION, Command, IfExists};
 use crate::{Alter, Error, Result, SqlState};
 
 /// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
@@ -116,6 +122,8 @@ pub struct Catalog {
     secrets: BTreeMap<Arc<str>, Arc<sealing::Secret>>,
     keys: Arc<SealingKeys>,
     staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
+    /// By the lineage of each table of events, or of closed windows.
+    progress: BTreeMap<RelationId, Arc<event_time::Progress>>,
     name_logs: former_names::NameLogs,
     /// In a catalog with [the names of another time](Self::named_as): the columns that queries see.
     former_columns: BTreeMap<RelationId, ColumnNames>,
@@ -161,6 +169,7 @@ impl Catalog {
             secrets: BTreeMap::new(),
             keys: Arc::default(),
             staged_writes: BTreeMap::new(),
+            progress: BTreeMap::new(),
             name_logs: BTreeMap::new(),
             former_columns: BTreeMap::new(),
             named_at: None,
@@ -230,6 +239,10 @@ impl Catalog {
         self.definitions.get(&id).map(|definition| definition.edition)
     }
 
+    pub(crate) fn has_barriers(&self, view: &Relation) -> bool {
+        self.definitions.get(&view.id).is_some_and(|definition| definition.has_barriers)
+    }
+
     /// Every arrangement that a relation needs.
     pub fn plan(&self) -> Arc<Plan> {
         self.plan.clone()
@@ -281,6 +294,7 @@ impl Catalog {
 
     fn writable<'a>(&self, relation: &'a Arc<Relation>) -> Result<&'a Arc<Relation>> {
         self.check_has_no_source(relation)?;
+        self.check_companion_is_writable(relation)?;
         if relation.is_table() { Ok(relation) } else { Err(wrong_kind(&relation.name, "table")) }
     }
 
@@ -296,6 +310,7 @@ impl Catalog {
     }
 
     pub fn alter(&self, statement: &Alter) -> Result<Altered> {
+        let statement = &*self.with_signatures(statement)?;
         match statement.user.as_ref().map(|name| self.user(name).ok_or(name)) {
             Some(Ok(user)) if user.rights < Rights::Administer => self.alter_as(user, statement),
             Some(Err(name)) => {
@@ -306,6 +321,14 @@ impl Catalog {
     }
 
     fn run(&self, statement: &Alter) -> Result<Altered> {
+        let mut altered = self.run_alone(statement)?;
+        altered.catalog = altered.catalog.map(|after| after.with_companion_renamed(self, statement)).transpose()?;
+        altered.catalog.iter().try_for_each(|after| after.check_event_time(self, statement))?;
+        Ok(altered)
+    }
+
+    /// With no regard for [companions](event_time).
+    fn run_alone(&self, statement: &Alter) -> Result<Altered> {
         let altered = match &*statement.command {
             Command::Create { name, form, if_exists } => self.create(name.as_ref(), form, *if_exists, statement),
             Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists),
@@ -320,9 +343,10 @@ impl Catalog {
                 other => Err(wrong_kind(&other.name, "materialized view")),
             },
             Command::Nothing => Ok(Altered::nothing()),
-            Command::CreateAs { .. } | Command::Lock { .. } | Command::Truncate { .. } => {
-                Err(Error::unsupported(format!("here, {}", statement.tag)))
-            }
+            Command::CreateAs { .. }
+            | Command::Lock { .. }
+            | Command::Truncate { .. }
+            | Command::OfFunctions { .. } => Err(Error::unsupported(format!("here, {}", statement.tag))),
             Command::Type { name, change } => self.change_type(name, change, statement),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
@@ -361,10 +385,14 @@ impl Catalog {
                 (IfExists::Replace, Some(old)) if old.name == definition.name => {
                     self.replace(old, definition, path, &statement.tag.trim_start_matches("CREATE ").to_lowercase())
                 }
+                _ if statement.tag == CREATE_FUNCTION => {
+                    Err(Error::new(SqlState::new(b"42723"), format!("function {} already exists", definition.name)))
+                }
                 _ => Altered::skipped_if(if_exists == IfExists::Skip, already_exists(&definition.name)),
             };
         }
-        let mut catalog = Self { next_id: self.next_id.max(RelationId(definition.id.0 + 1)), ..self.clone() };
+        let mut catalog = self.before_creating(&mut definition, statement)?.unwrap_or_else(|| self.clone());
+        catalog.next_id = catalog.next_id.max(RelationId(definition.id.0 + 1));
         let warnings = match &mut definition.form {
             Some(Form::Table(table)) => {
                 catalog.settle_generators(Arc::make_mut(table), &definition.name, definition.id, path)?;
@@ -378,7 +406,9 @@ impl Catalog {
             catalog.grant_by_default(definition.id, &definition.name.schema);
         }
         let id = definition.id;
-        let added = catalog.add(definition, path)?;
+        let mut added = catalog.add(definition, path)?;
+        added.catalog = added.catalog.map(|after| after.after_creating(id, statement)).transpose()?;
+        added.notices.extend(added.catalog.as_ref().and_then(|after| after.notice_of_expiry(id)));
         let unusable = added.catalog.iter().flat_map(|it| it.relations[&id].warnings.clone()).collect::<Vec<_>>();
         Ok(added.with_warnings(warnings).with_warnings(unusable))
     }
@@ -458,6 +488,7 @@ impl Catalog {
         let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
         self.plan_staged_spans();
+        self.forget_progress_of_dropped();
         self.plan_pace();
     }
 }

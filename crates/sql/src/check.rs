@@ -171,6 +171,9 @@ impl Relation {
             let holds = format!("{}, which has no opposite", i64::MIN);
             return Err(self.fault(SqlState::NUMERIC_OUT_OF_RANGE, &diff_field(), "a count", row, &holds));
         }
+        if self.is_append_only && diffs.values().iter().any(|&diff| diff < 0) {
+            self.require_may_retract()?;
+        }
         let signed = RecordBatch::try_new(schema, columns)?;
         row_size::check(&self.name, &signed)?;
         self.check_expiry(&signed)?;

@@ -137,13 +137,18 @@ impl Relation {
 
     /// The hash under which each of `keys` is stored.
     pub fn key_hashes(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
+        let rows = keys.first().map_or(0, |column| column.len());
+        self.key_schema(keys)?.key_hashes(keys, rows).map_err(Error::internal)
+    }
+
+    /// How `keys` are stored.
+    pub fn key_schema(&self, keys: &[ArrayRef]) -> Result<trace::Schema> {
         let fields = self.key().iter().map(|&column| self.schema.field(column));
         let key = fields
             .zip(keys)
             .map(|(field, stored)| trace::Column::new(stored.data_type().clone(), field.is_nullable()))
             .collect();
-        let rows = keys.first().map_or(0, |column| column.len());
-        trace::Schema::new(key, Vec::new()).and_then(|schema| schema.key_hashes(keys, rows)).map_err(Error::internal)
+        trace::Schema::new(key, Vec::new()).map_err(Error::internal)
     }
 
     /// The error for a `row` of `batch` whose primary key is taken.

@@ -25,6 +25,7 @@ mod pattern;
 mod precision;
 pub mod printed;
 mod room;
+pub mod sole;
 mod spread;
 mod storable;
 mod template;
@@ -34,7 +35,7 @@ mod zoned;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Float64Array, new_null_array};
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use arrow::datatypes::{Decimal128Type, Float64Type, Int64Type};
 use repr::SqlType;
@@ -153,6 +154,12 @@ pub enum Kernel {
     MeanInterval,
     /// The SHA-256 of a value that is held as text.
     Digest,
+    /// Of a `BIGINT`, as a [`sole::SQUARE`].
+    Square,
+    /// Of a count of `BIGINT`s, their sum, and the sum of their squares: the value that they all have, if there is one.
+    Sole,
+    /// Of an SQLSTATE and a message: that error.
+    Refusal,
 }
 
 impl Kernel {
@@ -160,7 +167,11 @@ impl Kernel {
     pub fn makes_nulls(self) -> bool {
         matches!(
             self,
-            Self::Print | Self::Spread(Spread::Variance { .. }) | Self::Captured { .. } | Self::Crossing(_, 1..)
+            Self::Print
+                | Self::Sole
+                | Self::Spread(Spread::Variance { .. })
+                | Self::Captured { .. }
+                | Self::Crossing(_, 1..)
         )
     }
 
@@ -196,6 +207,9 @@ impl Kernel {
             (Self::Part(part), [value]) => Ok(part.of(value)),
             (Self::MeanInterval, [count, sum]) => packed::means(count, sum),
             (Self::Digest, [value]) => Ok(digests(value)),
+            (Self::Square, [value]) => Ok(sole::squares(value)),
+            (Self::Sole, [count, sum, squares]) => Ok(sole::values([count, sum, squares])),
+            (Self::Refusal, [code, message]) => refusal(code, message, result),
             (Self::Pack, [value]) => packed::apply(value),
             (Self::Substring, [start, end, text]) => {
                 room.take(text_bytes(text)).and_then(|()| text::substring(start, end, text))
@@ -238,6 +252,12 @@ impl Kernel {
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
         }
     }
+}
+
+fn refusal(codes: &ArrayRef, messages: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {
+    let first = codes.as_string::<i32>().iter().zip(messages.as_string::<i32>()).next();
+    let Some((Some(code), Some(message))) = first else { return Ok(new_null_array(&result.arrow(), codes.len())) };
+    Err(Error::new(SqlState::new(code.as_bytes().try_into().map_err(Error::internal)?), message))
 }
 
 fn digests(texts: &ArrayRef) -> ArrayRef {

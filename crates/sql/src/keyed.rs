@@ -58,9 +58,11 @@ impl KeyedWrite {
             Some(proposed) => {
                 let [row] = <[_; 1]>::try_from(proposed.literal_rows(1)?).ok()?;
                 let order = Layout::order(&layout.key, &[], stored.len());
-                if_absent = Some(
-                    order.iter().map(|&column| row[column].as_literal().cloned().map(Value)).collect::<Option<_>>()?,
-                );
+                let values = order.iter().map(|&column| row[column].as_literal().cloned());
+                let values = values.collect::<Option<Vec<_>>>()?;
+                // The plan says what is wrong with it, even if its key exists.
+                program::signed(table, &values, 1).ok()?;
+                if_absent = Some(values.into_iter().map(Value).collect());
                 definitions.extend(proposed.columns().into_iter().zip(row.iter().cloned()));
                 layout.key.iter().map(|&column| row[column].clone()).collect()
             }

@@ -42,9 +42,11 @@ pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence, StagedPart, Unenforced};
+pub use catalog::{ColumnHistory, SourceCheck};
 pub use catalog::{ColumnNames, Naming, other_names_at};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, Unsettled, is_sensitive_option};
 pub use catalog::{ERASE_ENTRY, SealingKey, SealingKeys};
+pub use catalog::{Emission, EventTimes, Micros, SavedEventTimes};
 pub use catalog::{Listed, OUTBOX_PREFIX, Reference, Spelling, TEMPORARY, is_temporary};
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_storable_times};
 pub use check::{OwnRetractions, decoding_bytes, spelled_out_bytes};
@@ -62,10 +64,10 @@ pub use statement::{After, ReadOrigin, ResumePoint, SubscribeOptions};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
-pub use statement::{Command, DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
+pub use statement::{Command, DropProducer, Function, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{printable, quote_identifier, quote_literal, spelled, with_name};
-pub use types::DeclaredParameter;
+pub use types::{DeclaredParameter, EXTENSION_TYPES};
 pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.

@@ -17,6 +17,7 @@ mod lineage;
 mod nearest;
 mod pushdown;
 mod recursion;
+mod semijoins;
 mod unique;
 mod walk;
 mod weigh;
@@ -38,6 +39,7 @@ pub use weigh::{Counts, Terms, Weight, add_up};
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::VersionGate;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -300,7 +302,7 @@ impl Ids {
         copy
     }
 
-    fn original(&self, column: &Column) -> usize {
+    pub fn original(&self, column: &Column) -> usize {
         self.originals.get(&column.id).copied().unwrap_or(column.id)
     }
 
@@ -343,9 +345,11 @@ impl Tree {
     }
 
     /// The same rows, for less work.
-    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids) -> Self {
+    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids, gate: &mut VersionGate) -> Self {
         copies::make_agree(&mut self, outputs, is_view, ids);
-        pushdown::optimize(self)
+        let mut tree = pushdown::optimize(self);
+        semijoins::sink(&mut tree, gate);
+        tree
     }
 }
 

@@ -12,6 +12,7 @@ mod recursion;
 mod reduce;
 mod rows;
 mod sharing;
+mod sole;
 mod summands;
 mod temporal;
 mod threshold;
@@ -29,12 +30,15 @@ pub use sharing::Offer;
 use crate::bind::Bound;
 use crate::logical_plan::{Branch, Ids, Origin, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build};
+use crate::version_gate::{Rule, VersionGate};
 use crate::{Error, Kind, Layout, Result, SqlState};
 use frames::Ordered;
 use rows::Rows;
+use sole::Sole;
 
 pub struct Maintainer<'a> {
     plan: &'a mut Plan,
+    pub gate: VersionGate,
     /// Arrangements that a join may use in place of a new one, the preferred first.
     offers: &'a [Offer],
     /// The positions of the offers that were used.
@@ -51,9 +55,10 @@ pub struct Maintainer<'a> {
 }
 
 impl<'a> Maintainer<'a> {
-    pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
+    pub fn new(plan: &'a mut Plan, offers: &'a [Offer], gate: VersionGate) -> Self {
         Self {
             plan,
+            gate,
             offers,
             accepted: BTreeSet::new(),
             cheaper: Vec::new(),
@@ -125,6 +130,9 @@ impl<'a> Maintainer<'a> {
             Tree::Get { origin: Origin::Working(number), columns } => self.working_rows(*number, columns),
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
+            _ if let Some(sole) = Sole::of(tree, needed).filter(|_| self.gate.has(Rule::DifferencesByTotals)) => {
+                self.sole(sole)
+            }
             Tree::Map { input, computed } => {
                 let wanted = computed.iter().filter(|(column, _)| needed.contains(column));
                 let (columns, mut scalars): (Vec<_>, Vec<_>) = wanted.cloned().unzip();

@@ -4,10 +4,12 @@
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
 mod analyze;
+mod closing;
 mod create_as;
 mod exact_sum;
 mod execute;
 mod gather;
+mod kept_groups;
 mod lookup;
 mod narrow;
 mod negative;
@@ -20,7 +22,6 @@ mod reach;
 mod recursion;
 mod removal;
 mod rules;
-mod self_sorting;
 mod source;
 mod spill;
 mod stage;

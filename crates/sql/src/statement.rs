@@ -9,6 +9,7 @@ mod ddl;
 mod declare;
 mod depth;
 mod dialect;
+mod emit;
 mod producer;
 mod respell;
 mod spelling;
@@ -22,8 +23,10 @@ use std::sync::Arc;
 pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use cursor::Cursor;
 use datafusion::common::ScalarValue;
+pub use ddl::function::{CREATE_FUNCTION, DEFINITION, Function, Signature};
 pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
+pub(crate) use emit::emits_on_close;
 pub use producer::DropProducer;
 use repr::Time;
 pub(crate) use spelling::{
@@ -283,6 +286,10 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         // A materialized view always has its data.
         [view @ .., with, no, data] if is_word(with, "with") && is_word(no, "no") && is_word(data, "data") => {
             match parse_one(text, view)? {
+                _ if emit::without_clause(view).len() < view.len() => {
+                    Err(Error::unsupported("WITH NO DATA after EMIT ON WINDOW CLOSE")
+                        .with_hint("pg_dump does not keep watermarks. deltrie dump and deltrie backup do."))
+                }
                 Statement::Alter(mut created @ Alter { tag: "CREATE MATERIALIZED VIEW", .. }) => {
                     created.warnings.push("WITH NO DATA has no effect: the view is built now".to_owned());
                     Ok(Statement::Alter(created))
@@ -342,8 +349,11 @@ fn parse_definition(text: &str, first: &TokenWithSpan, tokens: &[TokenWithSpan])
     })
 }
 
-/// Parses the statement of a stored view.
+/// Parses the statement of a stored view, or of a function.
 pub(crate) fn parse_view(text: &str) -> Result<ast::CreateView> {
+    if let Some(view) = Planning::Statement.run(|| ddl::function::stand_in(text))? {
+        return Ok(view);
+    }
     match Planning::Statement.run(|| parse_standard(tokens::tokenize(text)?))? {
         ast::Statement::CreateView(view) => Ok(view),
         _ => Err(Error::internal(text)),
@@ -356,15 +366,20 @@ pub(crate) fn parse_type(text: &str) -> Result<ast::DataType> {
     Ok(Parser::new(&dialect).with_tokens_with_locations(tokens::tokenize(text)?).parse_data_type()?)
 }
 
-fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+fn parse_standard(mut tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+    emit::take_clause(&mut tokens)?;
     clauses::refuse_frame_exclusion(&tokens)?;
     clauses::refuse_other_recursion(&tokens)?;
     let tokens = respell::for_standard_parser(tokens)?;
+    let has_ties = tokens.iter().any(|token| is_word(token, "ties"));
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement().and_then(|whole| parser.expect_token(&Token::EOF).map(|_| whole));
-    let statement = statement.map_err(|error| unparsed::error(error, &parser.into_tokens()))?;
+    let mut statement = statement.map_err(|error| unparsed::error(error, &parser.into_tokens()))?;
     depth::check_tree(&statement);
+    if has_ties {
+        _ = crate::visit::visit_mut(&mut statement, &mut respell::TiedCounts);
+    }
     Ok(statement)
 }
 

@@ -207,6 +207,10 @@ pub fn can_be_hidden(name: &str) -> bool {
     name == "citext" || SqlType::opaque(name).is_some()
 }
 
+/// Those of them that PostgreSQL has only from an extension, which puts them in `public`.
+pub const EXTENSION_TYPES: [&str; 8] =
+    ["citext", "hstore", "ltree", "cube", "geometry", "geography", "vector", "opaque"];
+
 /// A parameter as `PREPARE` declares it.
 pub struct DeclaredParameter {
     pub data_type: SqlType,

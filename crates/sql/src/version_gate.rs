@@ -23,6 +23,16 @@ pub enum Rule {
     DomainsBeforeEnums,
     /// `time_bucket` counts a `DATE` on its zone's clocks, and so does `date_bin` from a `TIMESTAMP`.
     DatesOnClocks,
+    /// The time between now and an infinite date or timestamp is an error in a view, as it is in its query.
+    SpansFromNowAreFinite,
+    /// An expression with a subquery is the key of `GROUP BY` that is written alike, and so NULL in the sets that lack that.
+    SubqueriesCanBeKeys,
+    /// A semijoin filters the input of a join, and not its pairs.
+    SemijoinsSink,
+    /// `EXISTS (... a <> b)` on integers keeps three totals for each key, and no rows.
+    DifferencesByTotals,
+    /// Groups of rows that can't be negative are counted only for a plain count or sum.
+    UncountedGroups,
 }
 
 impl From<Rule> for Version {
@@ -34,11 +44,17 @@ impl From<Rule> for Version {
             | Rule::SpellingsOfPgDump
             | Rule::SchemasTellTablesApart
             | Rule::DomainsBeforeEnums => Self::SECOND,
-            Rule::DatesOnClocks => Self::THIRD,
+            Rule::DatesOnClocks
+            | Rule::SpansFromNowAreFinite
+            | Rule::SubqueriesCanBeKeys
+            | Rule::SemijoinsSink
+            | Rule::DifferencesByTotals
+            | Rule::UncountedGroups => Self::THIRD,
         }
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct VersionGate {
     version: Version,
     /// Those that would have given the same answers so far.

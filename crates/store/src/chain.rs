@@ -50,7 +50,7 @@ impl Store {
     pub fn snapshot_ids(&self, range: HashRange) -> Vec<SnapshotId> {
         let index = self.index();
         let listings = index.of_kind(Kind::Snapshot).chain(index.pending.values());
-        let sound = listings.filter(|listing| listing.readable.covers(range));
+        let sound = listings.filter(|listing| listing.covers(range));
         sound.filter_map(|listing| Some(listing.contents.as_ref()?.description.id)).collect()
     }
 

@@ -48,8 +48,8 @@ fn aligned_buffer(bytes: usize) -> Vec<u8> {
     buffer
 }
 
-/// `pieces` end to end, where [`write_direct`] need not copy them again.
-pub(crate) fn concatenate(pieces: &[Bytes]) -> Bytes {
+/// `pieces` end to end, where a direct write need not copy them again.
+pub fn concatenate(pieces: &[Bytes]) -> Bytes {
     let mut buffer = aligned_buffer(pieces.iter().map(Bytes::len).sum());
     let start = buffer.len();
     pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));

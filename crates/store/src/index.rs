@@ -37,6 +37,8 @@ pub(crate) struct Origin {
 pub(crate) struct Listing {
     pub file: Arc<RecordFile>,
     pub kind: Kind,
+    /// It has no other key hashes. Most questions are about one shard, and need look at nothing else of most files.
+    pub bounds: HashRange,
     pub origin: Origin,
     pub stamp: Option<Stamp>,
     pub bytes: u64,
@@ -60,6 +62,7 @@ impl Listing {
         Self {
             file,
             kind,
+            bounds: HashRange::ALL,
             origin,
             stamp: None,
             bytes: 0,
@@ -85,7 +88,15 @@ impl Listing {
         !self.is_damaged && lost.is_empty()
     }
 
+    /// Whether each key hash of `range` can be read at some time.
+    pub fn covers(&self, range: HashRange) -> bool {
+        self.bounds.first <= range.first && range.last <= self.bounds.last && self.readable.covers(range)
+    }
+
     pub fn release(&mut self, span: &Span) {
+        if !span.key_hashes.overlaps(self.bounds) {
+            return;
+        }
         self.has_garbage |= self.spans.meets(span);
         self.spans.remove(span);
         self.readable.remove(span);
@@ -259,7 +270,8 @@ impl Index {
         let (after, through) = snapshot.times();
         let own = Span::new(snapshot.spans.key_hashes(), after, through);
         let is_wider = move |other: &Listing| other.times().0 < after || other.times().1 > through;
-        self.of_kind(Kind::Snapshot).filter(move |other| is_wider(other) && other.readable.meets(&own))
+        let meets = move |other: &Listing| own.key_hashes.overlaps(other.bounds) && other.readable.meets(&own);
+        self.of_kind(Kind::Snapshot).filter(move |other| meets(other) && is_wider(other))
     }
 
     /// Lists a synced snapshot, which takes over from all that it makes needless, and gives way to wider ones.
@@ -317,7 +329,7 @@ impl Index {
 
     /// The latest base that has all of `range`, and the increments that follow it without a break.
     pub fn chain(&self, range: HashRange) -> Vec<&Listing> {
-        let whole = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.readable.covers(range));
+        let whole = self.of_kind(Kind::Snapshot).filter(|snapshot| snapshot.covers(range));
         let by_parent = whole.filter_map(|it| Some((it.contents.as_ref()?.description.parent, it)));
         let mut by_parent = BTreeMap::from_iter(by_parent);
         let mut chain = Vec::new();

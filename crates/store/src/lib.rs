@@ -34,6 +34,7 @@ mod writer;
 
 pub use chain::{ChunkId, Snapshot, StoredBatch, StoredChunk};
 pub use cover::{Extract, Gap, Holding, cover};
+pub use disk::concatenate;
 pub use error::{Damage, Error, Harm, Result};
 pub use folder::{Folder, Identity};
 pub use log::{Part, TickRecord};

@@ -93,6 +93,7 @@ impl MissedTicks {
         if self.listing.spans.through() < stretch.through {
             self = self.with_tick(stretch.through, Vec::new())?;
         }
+        self.store.give_way_to_log();
         disk::sync(&self.handle, &self.draft)?;
         let _ = disk::hint(&self.handle, Hint::Evict, 0..self.listing.bytes);
         let mut index = self.store.index();
@@ -103,6 +104,7 @@ impl MissedTicks {
         drop(index);
         let path = self.listing.file.path();
         disk::rename(&self.draft, &path)?;
+        self.store.give_way_to_log();
         disk::sync_entry(&path)?;
         self.listing.file.set_discarded(false);
         self.store.change(|index| index.add_segment(self.listing.clone()));

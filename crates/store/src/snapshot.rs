@@ -141,7 +141,7 @@ impl Contents {
         let origin = Origin { generation: self.generation, committed: self.description.through };
         let mut listing = Listing::empty(file, Kind::Snapshot, origin);
         listing.add(self.description.span());
-        (listing.bytes, listing.stamp) = (bytes, self.stamp);
+        (listing.bytes, listing.stamp, listing.bounds) = (bytes, self.stamp, self.description.range);
         listing.contents = Some(Arc::new(self));
         listing
     }

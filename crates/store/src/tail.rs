@@ -75,6 +75,12 @@ impl Store {
         self.tidy(&mut self.0.tail.lock());
     }
 
+    /// Waits for any append that is under way. The syncs of new files may take turns at their directory, in no fair order, so a
+    /// tick that begins a segment could otherwise wait for all of a checkpoint's (journal 1140).
+    pub(crate) fn give_way_to_log(&self) {
+        drop(self.0.tail.lock());
+    }
+
     /// Closes the segment of a generation that is over, and cuts off void ticks.
     fn tidy(&self, tail: &mut Option<Segment>) {
         let index = self.index();

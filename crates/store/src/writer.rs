@@ -1,7 +1,7 @@
 //! Writes a snapshot, from its pages or from the sections of another copy.
 //!
 //! Unless it is finished, it leaves nothing behind, and after any failure it can't be finished. It reaches the disk a
-//! little at a time, so the log's next sync never finds much queued before it.
+//! little at a time, so the log's next sync never finds much queued before it. Nor does its own sync begin during one of the log's.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -18,10 +18,14 @@ use crate::snapshot::{Contents, DRAFT_EXTENSION, Page, SECTION_BYTES, SnapshotHe
 
 /// One step of this size is on its way to the disk while the next is filled.
 const WRITEBACK_BYTES: u64 = 2 << 20;
+/// A file that ends with a block needs no page of the cache. From here on that adds at most a thirty-second.
+const MIN_PADDED_FILE_BYTES: u64 = 32 * disk::BLOCK_BYTES as u64;
 
 /// What [`Snapshot::read_section`](crate::Snapshot::read_section) will give, once the snapshot is finished.
 pub struct WrittenSection {
     pub position: usize,
+    /// Where it starts in the file.
+    pub offset: u64,
     pub bytes: Bytes,
 }
 
@@ -100,6 +104,7 @@ impl SnapshotWriter {
         let contents = self.contents.take().filter(|contents| contents.is_whole && !self.has_failed);
         let contents = contents.ok_or_else(|| Error::Abandoned(self.draft.clone()))?;
         let bytes = contents.end();
+        self.store.give_way_to_log();
         if !host::is_planted(host::Bug::UnsyncedPublication) {
             disk::sync(&self.handle, &self.draft)?;
         }
@@ -120,8 +125,8 @@ impl SnapshotWriter {
         self.step(|writer| {
             let is_last = matches!(head, SnapshotHead::End);
             let full_at = writer.written_bytes + SECTION_BYTES;
-            let (head, record) =
-                writer.file.lay_out(writer.end(), head, stamp, &Vec::from_iter(chunks), |end| end >= full_at);
+            let is_padded = |end| end >= full_at || is_last && end >= MIN_PADDED_FILE_BYTES;
+            let (head, record) = writer.file.lay_out(writer.end(), head, stamp, &Vec::from_iter(chunks), is_padded);
             writer.push(record)?;
             writer.unwritten.push(head);
             writer.unwritten.extend_from_slice(chunks);
@@ -129,8 +134,13 @@ impl SnapshotWriter {
                 return Ok(None);
             }
             let bytes = disk::concatenate(&std::mem::take(&mut writer.unwritten));
+            let offset = writer.written_bytes;
             writer.write_section(&bytes)?;
-            Ok(writer.contents.as_ref().map(|contents| WrittenSection { position: contents.sections.len() - 1, bytes }))
+            Ok(writer.contents.as_ref().map(|contents| WrittenSection {
+                position: contents.sections.len() - 1,
+                offset,
+                bytes,
+            }))
         })
     }
 
@@ -164,7 +174,8 @@ impl SnapshotWriter {
         if follows { Ok(()) } else { Err(Error::Malformed) }
     }
 
-    fn end(&self) -> u64 {
+    /// Where the last record that was added ends, and so its chunks do.
+    pub fn end(&self) -> u64 {
         self.contents.as_ref().map_or(0, Contents::end)
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct Builder {
     encoder: Encoder,
     /// A buffer for [`Rows::measure_tails`].
     tail_bytes: Vec<usize>,
+    /// Whether even wide rows are collected, so that where a chunk ends does not depend on the windows.
+    pub is_canonical: bool,
 }
 
 impl Builder {
@@ -48,7 +50,8 @@ impl Builder {
         };
         let mut left_bytes: usize = bytes_of(order);
         let are_wide = schema.lanes().len() * size_of::<u64>() + left_bytes / order.len().max(1) >= WIDE_ROW_BYTES;
-        let are_enough = |rows, bytes| are_wide && (rows >= schema.chunk_rows() / 3 || bytes >= CHUNK_BYTES / 3);
+        let are_wide = are_wide && !self.is_canonical;
+        let are_enough = |rows, bytes| are_wide && (rows >= schema.chunk_rows() / 4 || bytes >= CHUNK_BYTES / 4);
         while !order.is_empty() {
             if bytes_of(&order[..1]) > LONE_ROW_BYTES {
                 self.flush(schema, chunks);

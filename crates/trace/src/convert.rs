@@ -6,12 +6,13 @@
 
 use crate::positions::{MASK_BITS, mark_zeros};
 use crate::rows::{Rows, gather};
-use crate::tails::{tail_bytes, word_for};
+use crate::tails::{copy_tail, tail_bytes, word_for};
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use std::borrow::Cow;
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 
 const INLINE_BYTES: usize = 16;
@@ -314,21 +315,17 @@ impl Reader<'_> {
         if i32::try_from(room).is_err() {
             return Err(Error::Damaged("its strings are too long"));
         }
-        let (mut data, mut ends, mut end) = (vec![0; room], vec![0; self.len() + 1], 0);
-        for (at, stored_end) in ends[1..].iter_mut().enumerate() {
-            let row = self.row(at);
-            data[end..end + INLINE_BYTES]
-                .copy_from_slice([first[row].to_be_bytes(), second[row].to_be_bytes()].as_flattened());
-            end += lens[row].min(INLINE_BYTES as u64) as usize;
-            if tails[row] != 0 {
-                let tail = self.rows.tail(tails[row]);
-                data[end..end + tail.len()].copy_from_slice(tail);
-                end += tail.len();
-            }
-            *stored_end = end as i32;
+        let (mut data, mut ends) = (Vec::with_capacity(room), vec![0; self.len() + 1]);
+        let lanes = [first, second, lens, tails];
+        spell_out(lanes, self.rows.tails.as_bytes(), self.order, data.spare_capacity_mut(), &mut ends[1..]);
+        // SAFETY: the strings have been written end to end, and the last ends there.
+        unsafe { data.set_len(ends[self.len()] as usize) };
+        let offsets = OffsetBuffer::new(ends.into());
+        if is_ascii(&data) {
+            // SAFETY: the offsets rise to the end of the bytes, the NULLs are of the same rows, and ASCII is UTF-8 wherever it is cut.
+            return Ok(Arc::new(unsafe { GenericByteArray::<T>::new_unchecked(offsets, data.into(), self.nulls) }));
         }
-        data.truncate(end);
-        let array = GenericByteArray::<T>::try_new(OffsetBuffer::new(ends.into()), data.into(), self.nulls);
+        let array = GenericByteArray::<T>::try_new(offsets, data.into(), self.nulls);
         Ok(Arc::new(array.map_err(|_| Error::Damaged("its text is not UTF-8"))?))
     }
 }
@@ -394,6 +391,40 @@ vectorised! {
             *first = (both >> 64) as u64;
             *second = both as u64;
         }
+    }
+
+    /// Writes the strings of the rows at `order`, or of all, end to end, and sets `ends`. `out` has room for their tails,
+    /// and for sixteen more bytes each.
+    fn spell_out(
+        lanes: [&[u64]; 4],
+        source: &[u8],
+        order: Option<&[u32]>,
+        out: &mut [MaybeUninit<u8>],
+        ends: &mut [i32],
+    ) {
+        const BLOCK_BYTES: usize = 96;
+        let ([first, second, lens, tails], mut end) = (lanes, 0);
+        for (at, stored_end) in ends.iter_mut().enumerate() {
+            let row = match order {
+                Some(order) => order[at] as usize,
+                None => at,
+            };
+            out[end..end + INLINE_BYTES].write_copy_of_slice([first[row].to_be_bytes(), second[row].to_be_bytes()].as_flattened());
+            end += lens[row].min(INLINE_BYTES as u64) as usize;
+            if tails[row] != 0 {
+                copy_tail::<BLOCK_BYTES>(source, tails[row], &mut out[end..]);
+                end += tail_bytes(tails[row]);
+            }
+            *stored_end = end as i32;
+        }
+    }
+
+    fn is_ascii(bytes: &[u8]) -> bool {
+        let mut bits = 0;
+        for &byte in bytes {
+            bits |= byte;
+        }
+        bits.is_ascii()
     }
 
     /// Sets each of `words` from where a string starts, and its length.

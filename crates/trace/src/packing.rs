@@ -12,6 +12,8 @@ use std::ops::Range;
 pub(crate) const GROUP: usize = 8;
 const BLOCK_BYTES: usize = GROUP * 8;
 const CODE_BITS: u8 = 4;
+/// A shorter lane is not worth a dictionary.
+const MIN_CODED_WORDS: usize = 64;
 type Block = [u8; BLOCK_BYTES];
 
 /// How a lane is packed.
@@ -39,7 +41,7 @@ impl Packing {
 
     /// A dictionary for `words` and their codes, if that is much smaller than this packing of them.
     pub fn coding(self, words: &[u64]) -> Option<(Self, Vec<u64>, Vec<u64>)> {
-        if self.bits < 32 || words.len() < 64 {
+        if self.bits < 32 || words.first_chunk().is_none_or(has_too_many) {
             return None;
         }
         let (mut dictionary, codes) = code(words)?;
@@ -185,6 +187,22 @@ vectorised! {
         (min, max, differing)
     }
 
+    /// Whether `words` have more distinct ones than there are codes, as the first of most lanes of text do.
+    fn has_too_many(words: &[u64; MIN_CODED_WORDS]) -> bool {
+        let mut distinct = 0;
+        for (at, &word) in words.iter().enumerate() {
+            let mut equal = 0u64;
+            for (bit, &other) in words.iter().enumerate() {
+                equal |= u64::from(other == word) << bit;
+            }
+            distinct += usize::from(equal.trailing_zeros() as usize == at);
+            if distinct > 1 << CODE_BITS {
+                return true;
+            }
+        }
+        false
+    }
+
     /// The distinct ones of `words` and each word's index among them, unless there are too many.
     fn code(words: &[u64]) -> Option<(Vec<u64>, Vec<u64>)> {
         const STRETCH: usize = 256;
@@ -256,20 +274,30 @@ vectorised! {
     }
 }
 
-/// Asks for every cache line that has some of the `len` bytes from `first` on. Many misses then overlap.
+/// Asks for every cache line that has some of the `len` bytes from `first` on. Many misses then overlap. Merges are faster if
+/// the lines are asked into the first-level cache, although few stay there (journal 1060).
 #[inline(always)]
 pub(crate) fn prefetch_bytes(first: *const u8, len: usize) {
     const LINE_BYTES: usize = 64;
     let lines = (first.addr() % LINE_BYTES + len).div_ceil(LINE_BYTES);
-    (0..lines).for_each(|line| prefetch(first.wrapping_add(line * LINE_BYTES)));
+    (0..lines).for_each(|line| prefetch_into::<FIRST_LEVEL>(first.wrapping_add(line * LINE_BYTES)));
 }
 
 #[inline(always)]
-pub(crate) fn prefetch(_address: *const u8) {
+pub(crate) fn prefetch(address: *const u8) {
+    prefetch_into::<SECOND_LEVEL>(address);
+}
+
+/// The processor's numbers for its caches.
+const FIRST_LEVEL: i32 = 3;
+const SECOND_LEVEL: i32 = 2;
+
+#[inline(always)]
+fn prefetch_into<const LEVEL: i32>(_address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has this instruction, which reads nothing and takes any address.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T1);
+        std::arch::x86_64::_mm_prefetch::<LEVEL>(_address.cast());
     }
 }
 

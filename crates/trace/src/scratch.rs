@@ -25,6 +25,7 @@ impl Scratch {
         let mut scratch = KEPT.take().unwrap_or_default();
         scratch.window.reset(schema);
         scratch.builder.reset(schema);
+        scratch.builder.is_canonical = false;
         let result = work(&mut scratch);
         let all_bytes = scratch.window.capacity_bytes() + scratch.builder.capacity_bytes();
         let text_bytes = scratch.window.rows.tails.capacity_bytes() + scratch.builder.text_capacity_bytes();

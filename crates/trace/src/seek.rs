@@ -22,6 +22,8 @@ use crate::{Chunk, Read, Result, Schema, Updates, convert};
 
 /// When a seek stops for a cold chunk, those of so many later targets are asked for too.
 const TARGETS_READ_AHEAD: usize = 16;
+/// A chunk has at most sixteen such rows.
+const WIDE_ROW_BYTES: usize = crate::builder::CHUNK_BYTES / 16;
 
 /// The two ends of a [`KeyCursor`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +140,10 @@ impl Remainder {
 impl Seeker {
     pub(crate) fn new(schema: &Schema, mut runs: Vec<Run>, read: Read, heat: Option<Heat>) -> Self {
         assert!(schema.order().is_some(), "only ordered values can be sought");
+        // A chunk of large rows often has no time of `read`, and would be read only to be skipped.
+        let is_wide = |run: &Run| run.widest_row_bytes > WIDE_ROW_BYTES && !read.covers(run.min_time, run.max_time);
+        runs.iter_mut().filter(|run| is_wide(run)).for_each(|run| *run = run.within(HashRange::ALL, &read));
+        runs.retain(|run| !run.is_empty());
         runs.sort_by_key(|run| (run.min_time, run.max_time));
         let mut gathered = Rows::default();
         gathered.reset(schema.lanes().len());

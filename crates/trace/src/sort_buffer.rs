@@ -69,6 +69,31 @@ impl SortBuffer {
 
     /// Consolidates sorted runs, keeping the times that `read` asks for.
     pub fn merge(&mut self, schema: &Schema, read: &Read) {
+        self.settle_times(schema, read);
+        self.survey(schema);
+        if self.runs.len() > 1 {
+            self.pack_words(schema);
+            self.words.merge(&self.runs);
+            self.find_ties(schema);
+        } else {
+            self.find_ties_in_one_run(schema);
+        }
+        self.add_up(schema);
+        self.overflowed &= !read.splits_counts;
+    }
+
+    /// The same, as if all rows had zeros in the `skipped` lanes, which need not have been written.
+    pub fn sort_without(&mut self, schema: &Schema, read: &Read, skipped: &[bool]) {
+        (0..skipped.len()).filter(|&lane| skipped[lane]).for_each(|lane| self.rows.fill(lane, 0, 0));
+        self.settle_times(schema, read);
+        self.runs.clear();
+        self.sort(schema);
+        // Such a sum may be of rows that differ, each of whose counts fits.
+        self.overflowed = false;
+    }
+
+    /// Cancels the updates at times that `read` does not ask for, and moves the times of the others as it says.
+    fn settle_times(&mut self, schema: &Schema, read: &Read) {
         let (times, diffs) = self.rows.two_lanes(schema.time_lane(), schema.diff_lane());
         drop_other_times(times, diffs, read);
         if read.floor >= read.through {
@@ -80,16 +105,6 @@ impl SortBuffer {
             }
             self.advance_times(schema, read.floor);
         }
-        self.survey(schema);
-        if self.runs.len() > 1 {
-            self.pack_words(schema);
-            self.words.merge(&self.runs);
-            self.find_ties(schema);
-        } else {
-            self.find_ties_in_one_run(schema);
-        }
-        self.add_up(schema);
-        self.overflowed &= !read.splits_counts;
     }
 
     /// Moves earlier times up to `floor`.

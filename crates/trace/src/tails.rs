@@ -5,6 +5,7 @@
 //! with no call and no branch, and there is always a block of spare bytes after the last.
 
 use std::hint::select_unpredictable;
+use std::mem::MaybeUninit;
 
 const SHORT_BYTES: usize = 48;
 
@@ -33,10 +34,6 @@ pub(crate) fn word_for(start: usize, len: usize) -> u64 {
 }
 
 impl Tails {
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: vec![0; if bytes > 0 { bytes + SHORT_BYTES } else { 0 }], len: 0 }
-    }
-
     /// All tails, and perhaps spare bytes after them.
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes
@@ -81,7 +78,9 @@ impl Tails {
         if self.bytes.len() < self.len + SHORT_BYTES {
             self.grow();
         }
-        copy_each(source, words, longest, &mut self.bytes[start..]);
+        let out: *mut [u8] = &mut self.bytes[start..];
+        // SAFETY: the two types have one layout, and only initialised bytes are written.
+        copy_each(source, words, longest, unsafe { &mut *(out as *mut [MaybeUninit<u8>]) });
         for word in words {
             let len = tail_bytes(*word);
             *word = word_for(start, len);
@@ -102,9 +101,10 @@ impl Tails {
     /// Appends the tails of `words` to `out`, without taking more room than they need.
     pub fn write(&self, words: &[u64], out: &mut Vec<u8>) {
         let (all_bytes, longest) = measure(words);
-        let start = out.len();
-        out.resize(start + all_bytes, 0);
-        copy_each(&self.bytes, words, longest, &mut out[start..]);
+        out.reserve_exact(all_bytes);
+        copy_each(&self.bytes, words, longest, out.spare_capacity_mut());
+        // SAFETY: the tails have been written end to end, and are that long together.
+        unsafe { out.set_len(out.len() + all_bytes) };
     }
 
     /// Whether the tail of `word` differs from that of `other_word` in `other`.
@@ -129,16 +129,27 @@ impl Tails {
     }
 }
 
-/// Copies a block for each tail that fits one. The next tail overwrites what was too much.
+/// Puts the tail of `word` at the start of `out`. If it fits a block, a whole one is copied, which spoils what follows.
 #[inline(always)]
-fn copy_in_blocks<const BLOCK_BYTES: usize>(source: &[u8], words: &[u64], mut out: &mut [u8]) {
+pub(crate) fn copy_tail<const BLOCK_BYTES: usize>(source: &[u8], word: u64, out: &mut [MaybeUninit<u8>]) {
+    let (from, len) = (&source[start_of(word)..], tail_bytes(word));
+    match (out.first_chunk_mut::<BLOCK_BYTES>(), from.first_chunk::<BLOCK_BYTES>()) {
+        (Some(to), Some(from)) if len <= BLOCK_BYTES => _ = to.write_copy_of_slice(from),
+        _ => copy_exactly(&from[..len], &mut out[..len]),
+    }
+}
+
+/// If this were inlined, the compiler would join it and the copy of a block into one call of `memcpy`.
+#[inline(never)]
+fn copy_exactly(from: &[u8], to: &mut [MaybeUninit<u8>]) {
+    to.write_copy_of_slice(from);
+}
+
+#[inline(always)]
+fn copy_in_blocks<const BLOCK_BYTES: usize>(source: &[u8], words: &[u64], mut out: &mut [MaybeUninit<u8>]) {
     for &word in words {
-        let (from, len) = (&source[start_of(word)..], tail_bytes(word));
-        match (out.first_chunk_mut::<BLOCK_BYTES>(), from.first_chunk()) {
-            (Some(to), Some(from)) if len <= BLOCK_BYTES => *to = *from,
-            _ => out[..len].copy_from_slice(&from[..len]),
-        }
-        out = &mut out[len..];
+        copy_tail::<BLOCK_BYTES>(source, word, out);
+        out = &mut out[tail_bytes(word)..];
     }
 }
 
@@ -154,10 +165,11 @@ vectorised! {
     }
 
     /// Puts the bytes of `source` that `words` refer to at the start of `out`, one after another. It may spoil the rest.
-    fn copy_each(source: &[u8], words: &[u64], longest: usize, out: &mut [u8]) {
+    fn copy_each(source: &[u8], words: &[u64], longest: usize, out: &mut [MaybeUninit<u8>]) {
         match longest {
             0 => {}
-            1..=32 => copy_in_blocks::<32>(source, words, out),
+            1..=16 => copy_in_blocks::<16>(source, words, out),
+            17..=32 => copy_in_blocks::<32>(source, words, out),
             33..=64 => copy_in_blocks::<64>(source, words, out),
             _ => copy_in_blocks::<128>(source, words, out),
         }

@@ -18,12 +18,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use node::Time;
 use repr::TimeZone;
-use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType, Zone};
+use serde_json::json;
+use sql::{ColumnHistory, Error, Kind, Relation, Result, Rounding, SqlState, SqlType, Zone};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
 use self::connect::Layouts;
-pub use self::debezium::TrueNulls;
+pub use self::debezium::{TrueNulls, is_own};
 pub use self::encodings::Encodings;
 use self::rows::{Cell, Row, Rows};
 use self::spelling::{Spelling, Unit, hex};
@@ -66,10 +67,13 @@ pub enum Syntax {
     Csv { delimiter: u8 },
 }
 
-/// What a column can take from a message besides its value.
+/// What a column can take from a message besides the fields of its value.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Metadata {
     Key,
+    /// The whole of it.
+    Value,
+    Headers,
     Partition,
     Offset,
     Time,
@@ -77,6 +81,9 @@ pub enum Metadata {
 
 #[derive(Clone)]
 pub struct Rules {
+    /// Its name.
+    pub source: String,
+    pub history: ColumnHistory,
     pub syntax: Syntax,
     pub envelope: Envelope,
     /// Each with the position of its column.
@@ -84,6 +91,8 @@ pub struct Rules {
     pub rounding: Rounding,
     pub encodings: Encodings,
     pub true_nulls: Option<TrueNulls>,
+    /// Whether Connect is declared to write no default in place of NULL.
+    pub keeps_nulls: bool,
     /// Whether a message's key must be its row's primary key.
     pub checks_keys: bool,
 }
@@ -133,17 +142,33 @@ impl Rules {
         Ok(())
     }
 
+    pub fn column_of(&self, metadata: Metadata) -> Option<usize> {
+        self.metadata.iter().find(|(it, _)| *it == metadata).map(|(_, column)| *column)
+    }
+
+    fn is_added(&self, column: usize, table: &Relation) -> bool {
+        self.history.added.contains(table.schema.field(column).name())
+    }
+
     /// Whether the primary key has a column that is filled from that part of a message.
     pub fn is_keyed_by(&self, metadata: Metadata, table: &Relation) -> bool {
         table.layout.iter().flat_map(|layout| &layout.key).any(|&column| self.metadata.contains(&(metadata, column)))
     }
 
-    /// Whether a message may leave `column` to its default. CSV and Debezium have whole rows, and no default makes up a key.
+    /// Whether two messages with one key may have different primary keys.
+    pub fn is_keyed_by_message(&self, table: &Relation) -> bool {
+        let own = [Metadata::Offset, Metadata::Time, Metadata::Value, Metadata::Headers];
+        own.into_iter().any(|metadata| self.is_keyed_by(metadata, table))
+    }
+
+    /// Whether a message may leave `column` to its default. CSV and Debezium have whole rows but for what was added later, and no
+    /// default makes up a key.
     fn may_lack(&self, column: usize, table: &Relation) -> bool {
         let is_in_key = table.layout.as_ref().is_some_and(|layout| layout.key.contains(&column));
-        self.syntax == Syntax::Json
+        let has_whole_rows = self.syntax != Syntax::Json || self.envelope == Envelope::Debezium;
+        (!has_whole_rows || self.is_added(column, table))
             && self.metadata.iter().all(|it| it.1 != column)
-            && (self.envelope == Envelope::None || self.envelope == Envelope::Upsert && !is_in_key)
+            && (self.envelope == Envelope::None || !is_in_key)
     }
 }
 
@@ -187,7 +212,7 @@ impl Decoder {
     }
 
     fn reads_keys(&self) -> bool {
-        self.rules.envelope != Envelope::None || self.rules.metadata.iter().any(|(it, _)| *it == Metadata::Key)
+        self.rules.envelope != Envelope::None || self.rules.column_of(Metadata::Key).is_some()
     }
 
     /// `None` if it stands for nothing.
@@ -216,48 +241,62 @@ impl Decoder {
         index: usize,
         rows: &mut Rows,
     ) -> Result<(), Rejection> {
-        let Rules { envelope, syntax, true_nulls, checks_keys, .. } = self.rules;
+        let Rules { envelope, syntax, true_nulls, keeps_nulls, checks_keys, .. } = self.rules;
         let value = message.value.filter(|value| !value.is_empty());
         if avro.is_some() && value.is_some_and(|value| avro::unframed(value).is_none()) {
             return Err("it does not start with a zero and the number of its schema".into());
         }
         let role = if envelope == Envelope::Debezium { Role::Event } else { Role::Row };
-        let value = value.map_or(Ok(None), |value| self.open(avro, value, role))?;
+        // A value that is only kept whole need not be in any format.
+        let whole = self.rules.column_of(Metadata::Value).map(|column| &self.columns.types[column]);
+        let is_only_kept =
+            whole.is_some() && role == Role::Row && self.columns.of_value.iter().all(|&it| !self.columns.is_filled(it));
+        let value = match value {
+            Some(_) if is_only_kept && whole == Some(&SqlType::Bytea) => Some(("".into(), None)),
+            value => value.map_or(Ok(None), |value| self.open(avro, value, role))?,
+        };
         // A key need not be in Avro, or even text, unless it is used.
         let key = message.key.filter(|_| self.reads_keys()).map_or(Ok(None), |key| self.open(avro, key, Role::Key));
 
         let columns = &mut self.columns;
         let (mut row, mut is_own) = (columns.empty_row(), false);
-        let (diff, former_key) = match (&value, envelope, syntax) {
+        let (diff, mut former_key) = match (&value, envelope, syntax) {
             (None, Envelope::None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
             // Debezium follows each deletion with a tombstone, which matters only once compaction has removed the deletion.
             (None, Envelope::Debezium, _) if !checks_keys || key == Ok(None) => return Ok(()),
             (None, ..) if !checks_keys => return Err("it deletes by its key, which is not the primary key".into()),
             (None, ..) => (-1, None),
+            _ if is_only_kept => (1, None),
             (Some((text, _)), _, Syntax::Csv { delimiter }) => {
-                split(&mut self.record, text, delimiter, &columns.of_value, &mut row).map(|()| (1, None))?
+                split(&mut self.record, text, delimiter, &columns.of_value, columns.least_fields, &mut row)
+                    .map(|()| (1, None))?
             }
             (Some((json, schema)), Envelope::Debezium, _) => {
                 let event = object(json)?;
                 is_own = debezium::is_own(&event);
                 let layout = self.layouts.of(*schema, is_own, columns)?;
-                debezium::read(&event, message.had_other_key, true_nulls, layout, columns, &mut row)?
+                let read = debezium::read(&event, message.had_other_key, true_nulls, layout, columns, &mut row)?;
+                layout.check_defaults(&row, keeps_nulls, columns).map(|()| read)?
             }
             (Some((json, schema)), ..) => {
-                let spellings = &self.layouts.of(*schema, false, columns)?.spellings;
-                columns.fill_from_value(&mut row, &object(json)?, spellings).map(|()| (1, None))?
+                let layout = self.layouts.of(*schema, false, columns)?;
+                columns.fill_from_value(&mut row, &object(json)?, &layout.spellings)?;
+                if layout.is_unwrapped {
+                    debezium::check_arrays(&row, &[], false, true_nulls, layout, columns)?;
+                }
+                layout.check_defaults(&row, keeps_nulls, columns).map(|()| (1, None))?
             }
         };
-        let is_keyed_by = |metadata| self.rules.is_keyed_by(metadata, &columns.table);
-        if diff < 0
-            && (has_generated_key(&columns.table) || [Metadata::Offset, Metadata::Time].into_iter().any(is_keyed_by))
-        {
+        if diff < 0 && (has_generated_key(&columns.table) || self.rules.is_keyed_by_message(&columns.table)) {
             return Err("it deletes a row, but the primary key is generated, or is of one message alone".into());
         }
         for &(metadata, column) in &self.rules.metadata {
             let (to, zone) = (&columns.types[column], columns.table.zone());
             let is_avro = metadata == Metadata::Key && avro.and(message.key).and_then(avro::unframed).is_some();
             row[column] = match &key {
+                _ if metadata == Metadata::Value && *to != SqlType::Bytea => {
+                    value.as_ref().map(|it| it.0.as_ref().into())
+                }
                 // A string or bytes are as those that were sent without the framing. A binary number starts with a zero too.
                 Ok(key) if is_avro => key.as_ref().map(|(json, schema)| match unquoted(json) {
                     text if *to == SqlType::Bytea && !connect::is_of_bytes(*schema) => hex(text.as_bytes()).into(),
@@ -283,15 +322,13 @@ impl Decoder {
             named = Some(key).filter(|_| checks_keys);
         }
         self.localize(&mut row)?;
-        let mut others = [former_key, named];
-        for other in others.iter_mut().flatten() {
+        for other in former_key.iter_mut().chain(&mut named) {
             self.localize(other)?;
             self.columns.complete_key(other, &row);
         }
-        let differs = |other: &Vec<Cell>| self.columns.primary_key.iter().any(|&it| other[it] != row[it]);
-        let [former_key, named] = others.map(|other| other.filter(differs));
-        former_key.iter().for_each(|old| rows.push(index, old, -1));
-        named.iter().for_each(|named| rows.require_key(index, named));
+        let differs = |other: &&Vec<Cell>| self.columns.primary_key.iter().any(|&it| other[it] != row[it]);
+        former_key.iter().filter(differs).for_each(|old| rows.push(index, old, -1));
+        named.iter().filter(differs).for_each(|named| rows.require_key(index, named));
         rows.push(index, &row, diff);
         Ok(())
     }
@@ -323,7 +360,7 @@ impl Decoder {
             (Syntax::Csv { .. }, &[only]) if !key.starts_with('"') => {
                 row[only] = Cell::Text(key.trim_end_matches(['\r', '\n']).into());
             }
-            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, &mut row)?,
+            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, all.len(), &mut row)?,
             (Syntax::Json, &[only]) if !is_object => {
                 let is_plain = matches!(spellings[only], Spelling::Text | Spelling::Json);
                 row[only] = match (!is_plain).then(|| serde_json::from_str(key)) {
@@ -353,11 +390,33 @@ fn other_key(reason: &str, columns: &Columns) -> Rejection {
     Rejection { reason: reason.into(), demand: Some(demand) }
 }
 
+/// An object in which a name may come several times. What is not text is written as SQL writes bytes.
+pub fn headers_as_json<'a>(headers: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> String {
+    let text = |bytes: &[u8]| {
+        str::from_utf8(bytes).ok().filter(|it| !it.contains('\0')).map_or_else(|| hex(bytes), str::to_owned)
+    };
+    let entries = headers.map(|(name, value)| format!("{}:{}", json!(text(name)), json!(value.map(text))));
+    format!("{{{}}}", Vec::from_iter(entries).join(","))
+}
+
 impl Metadata {
+    /// That of a column which no list declares.
+    pub fn usual_type(self) -> &'static str {
+        match self {
+            Self::Key => "BYTEA",
+            Self::Value | Self::Headers => "JSONB",
+            Self::Partition => "INTEGER",
+            Self::Offset => "BIGINT",
+            Self::Time => "TIMESTAMPTZ",
+        }
+    }
+
     fn text<'a>(self, message: Message<'a>, to: &SqlType, zone: &Zone) -> Result<Option<Cow<'a, str>>, Reason> {
         Ok(match self {
             Self::Key if *to == SqlType::Bytea => message.key.map(|key| hex(key).into()),
             Self::Key => message.key.map(utf8).transpose()?.map(Cow::Borrowed),
+            Self::Value => message.value.map(|value| hex(value).into()),
+            Self::Headers => message.headers.map(utf8).transpose()?.map(Cow::Borrowed),
             Self::Partition => Some(message.partition.to_string().into()),
             Self::Offset => Some(message.offset.to_string().into()),
             Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
@@ -379,15 +438,16 @@ fn utf8(bytes: &[u8]) -> Result<&str, Reason> {
 }
 
 fn object(json: &str) -> Result<Object<'_>, Reason> {
-    serde_json::from_str(json).map_err(|error| format!("it is not one JSON object: {:.200}", error.to_string()))
+    Object::parse(json).map_err(|error| format!("it is not one JSON object: {:.200}", error.to_string()))
 }
 
-/// Fills `columns` from one record of CSV. An empty field is NULL, and `""` is empty text.
+/// Fills `columns`, or the `least` first of them, from one record of CSV. An empty field is NULL, and `""` is empty text.
 fn split<'a>(
     record: &mut Record,
     text: &'a str,
     delimiter: u8,
     columns: &[usize],
+    least: usize,
     row: &mut Row<'a>,
 ) -> Result<(), Reason> {
     let parsed = record.parse(text.as_bytes(), true, Dialect { delimiter, is_spaced: false });
@@ -395,7 +455,7 @@ fn split<'a>(
     if record.length_bytes < text.len() {
         return Err("it has more than one line of CSV".into());
     }
-    if record.fields.len() != columns.len() {
+    if !(least..=columns.len()).contains(&record.fields.len()) {
         return Err(format!("it has {} fields, and should have {}", record.fields.len(), columns.len()));
     }
     for (field, &column) in record.fields.iter().zip(columns) {

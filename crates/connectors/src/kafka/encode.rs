@@ -37,13 +37,13 @@ impl Objects {
         }
         json.push(b'}');
     }
+}
 
-    /// A message with no envelope.
-    pub fn put_change(&self, time: Time, diff: i64, row: usize, json: &mut Vec<u8>) {
-        _ = write!(json, r#"{{"time":{},"diff":{diff},"row":"#, time.0);
-        self.put_row(row, json);
-        json.push(b'}');
-    }
+/// A message with no envelope.
+pub fn put_change(time: Time, diff: i64, row: &[u8], json: &mut Vec<u8>) {
+    _ = write!(json, r#"{{"time":{},"diff":{diff},"row":"#, time.0);
+    json.extend_from_slice(row);
+    json.push(b'}');
 }
 
 /// One of Debezium's events, without a schema.

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rdkafka::Offset;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::metadata::Metadata;
+use rdkafka::{Offset, TopicPartitionList};
 use sql::{Error, Result, SqlState};
 
 use super::{Context, FIRST_WAIT, TIMEOUT, Topic, UNDEFINED_TOPIC, native, peek};
@@ -80,9 +80,39 @@ impl Inquiry {
     ///
     /// The library's `fetch_watermarks` won't do: if the leader changes between its two requests, it gives the end for both.
     pub fn offsets(&self, partitions: &[i32], edge: Offset) -> Result<BTreeMap<i32, i64>> {
-        let found =
-            self.patiently(|wait| native::edges(self.consumer.client(), &self.topic.name, partitions, edge, wait))?;
+        self.offsets_for(&self.consumer, partitions, edge)
+    }
+
+    fn offsets_for(&self, consumer: &BaseConsumer<Context>, of: &[i32], edge: Offset) -> Result<BTreeMap<i32, i64>> {
+        let found = self.patiently(|wait| native::edges(consumer.client(), &self.topic.name, of, edge, wait))?;
         Ok(found.into_iter().map(|(partition, offset, _)| (partition, offset)).collect())
+    }
+
+    /// Up to where a consumer of committed messages can read each partition.
+    pub fn committed_ends(&self) -> Result<BTreeMap<i32, i64>> {
+        self.offsets_for(&self.topic.consumer(&[])?, &Vec::from_iter(0..self.describe()?.1), Offset::End)
+    }
+
+    /// It may, if we may not see its settings.
+    pub fn may_be_compacted(&self) -> Result<bool> {
+        Ok(self.tombstone_life(Some(Duration::ZERO))?.is_some())
+    }
+
+    /// The first offset whose message is of the time `ms` or later, in those of `partitions` that have one.
+    pub fn first_since(&self, partitions: &[i32], ms: i64) -> Result<BTreeMap<i32, i64>> {
+        self.patiently(|wait| {
+            let mut list = TopicPartitionList::new();
+            partitions
+                .iter()
+                .try_for_each(|&it| list.add_partition_offset(&self.topic.name, it, Offset::Offset(ms)))?;
+            let mut firsts = BTreeMap::new();
+            for found in self.consumer.offsets_for_times(list, wait)?.elements() {
+                if let Offset::Offset(offset) = found.error().map(|()| found.offset())? {
+                    firsts.insert(found.partition(), offset);
+                }
+            }
+            Ok(firsts)
+        })
     }
 
     /// Fails unless all brokers name the same leader. One that is cut off from the controller goes on answering as the

@@ -11,6 +11,8 @@ pub struct Message<'a> {
     pub time_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    /// A JSON object, if they are wanted.
+    pub headers: Option<&'a [u8]>,
     /// Whether it has the header by which Debezium marks the insertion of a row that has got another key.
     pub had_other_key: bool,
 }
@@ -21,8 +23,8 @@ pub struct Messages {
     entries: Vec<Entry>,
 }
 
-/// A message without its key and its value, and where those are.
-type Entry = (Message<'static>, [Option<Range<usize>>; 2]);
+/// A message without its key, its value and its headers, and where those are.
+type Entry = (Message<'static>, [Option<Range<usize>>; 3]);
 
 impl Messages {
     pub fn push(&mut self, message: Message) {
@@ -30,16 +32,19 @@ impl Messages {
             self.bytes.extend_from_slice(part);
             self.bytes.len() - part.len()..self.bytes.len()
         };
-        let parts = [message.key, message.value].map(|part| part.map(&mut copy));
+        let parts = [message.key, message.value, message.headers].map(|part| part.map(&mut copy));
         let Message { partition, offset, epoch, time_ms, had_other_key, .. } = message;
-        self.entries
-            .push((Message { partition, offset, epoch, time_ms, had_other_key, key: None, value: None }, parts));
+        self.entries.push((
+            Message { partition, offset, epoch, time_ms, had_other_key, key: None, value: None, headers: None },
+            parts,
+        ));
     }
 
+    #[inline]
     pub fn get(&self, index: usize) -> Message<'_> {
-        let (message, parts) = self.entries[index].clone();
-        let [key, value] = parts.map(|range| range.map(|range| &self.bytes[range]));
-        Message { key, value, ..message }
+        let (message, [key, value, headers]) = &self.entries[index];
+        let part = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
+        Message { key: part(key), value: part(value), headers: part(headers), ..*message }
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Message<'_>> {

@@ -1,4 +1,4 @@
-//! The calls of librdkafka that its Rust wrapper lacks. Whatever they give is copied before the library frees it.
+//! The calls of librdkafka that its Rust wrapper lacks. Nothing that they give outlives what the library frees.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_char};
@@ -48,6 +48,24 @@ pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
         succeeded(c::rd_kafka_message_headers(message.ptr(), &mut headers)).is_ok()
             && succeeded(c::rd_kafka_header_get_last(headers, name.as_ptr(), &mut null(), &mut 0)).is_ok()
     }
+}
+
+/// Each name with its value, in order.
+pub fn headers<'a>(message: &'a BorrowedMessage) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+    let mut headers = null_mut();
+    // SAFETY: The message is alive.
+    let has_any = succeeded(unsafe { c::rd_kafka_message_headers(message.ptr(), &mut headers) }).is_ok();
+    (0..).take_while(move |_| has_any).map_while(move |index| {
+        let (mut name, mut value, mut length) = (null(), null(), 0);
+        // SAFETY: The message owns its headers, and outlives what is borrowed of them. A value has that length.
+        unsafe {
+            succeeded(c::rd_kafka_header_get_all(headers, index, &mut name, &mut value, &mut length)).ok()?;
+            Some((
+                CStr::from_ptr(name).to_bytes(),
+                (!value.is_null()).then(|| std::slice::from_raw_parts(value.cast(), length)),
+            ))
+        }
+    })
 }
 
 /// The broker from which `message` was fetched.

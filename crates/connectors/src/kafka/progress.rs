@@ -116,7 +116,8 @@ fn last_message(
         start = first.max(end - FIRST_SEARCH_OFFSETS.max(8 * (end - start)));
         peek::read(consumer, &topic.name, [(PARTITION, Offset::Offset(start))], |message| {
             last = Some(message.payload().unwrap_or_default().to_vec());
-            true
+            // A sink that is writing would keep a reader from ever getting to the end.
+            message.offset() < end || last.as_deref().and_then(Entry::read).is_none_or(|(_, ends)| ends.is_none())
         })?;
         read_to = native::fetched_end(consumer.client(), &topic.name, PARTITION)?.min(end);
     }

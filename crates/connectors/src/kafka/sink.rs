@@ -6,6 +6,7 @@
 mod ends;
 mod settings;
 mod spread;
+mod verify;
 mod writer;
 
 use arrow::array::RecordBatch;
@@ -16,6 +17,7 @@ pub(super) use self::ends::Ends;
 use self::settings::Settings;
 pub(crate) use self::settings::unique_key;
 use self::spread::Spread;
+pub use self::verify::verify;
 use self::writer::Writer;
 use super::inquiry::Origin;
 use super::invalid;
@@ -35,9 +37,11 @@ pub async fn check(new: &New) -> Result<Checked> {
     let catalog = new.node.catalog().await?;
     if let Some(sink) = &new.existing
         && let Ok(old) = Settings::of(&Options::resolve(&sink.options, &catalog)?, &columns)
-        && (old.envelope, &old.key) != (settings.envelope, &settings.key)
+        && (old.envelope, old.appends, old.skips_snapshot, &old.key)
+            != (settings.envelope, settings.appends, settings.skips_snapshot, &settings.key)
     {
-        return Err(invalid("a Kafka sink's key and envelope can't be changed").with_hint("Create another sink."));
+        return Err(invalid("a Kafka sink's key and envelope can't be changed, nor whether it has a snapshot")
+            .with_hint("Create another sink."));
     }
     let writer = connect(settings).await?;
     let (origin, partitions, last) =

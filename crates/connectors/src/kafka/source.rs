@@ -4,6 +4,7 @@
 //! nothing for us. Partitions are dealt out to the source's tasks in turn, new ones too.
 
 mod check;
+mod columns;
 mod compaction;
 mod epoch;
 mod order;
@@ -11,6 +12,8 @@ mod partition;
 mod place;
 mod reader;
 mod settings;
+mod start;
+mod verify;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -23,11 +26,13 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use self::check::FIRST_PARTITIONS;
 pub use self::check::check;
+pub use self::columns::{check_altered, columns_from_registry};
 use self::compaction::is_older;
 use self::order::Order;
 use self::partition::Partition;
 use self::reader::{Reader, Stretch};
-use self::settings::Settings;
+use self::settings::{Settings, rules_of};
+pub use self::verify::verify;
 use super::UNREACHABLE;
 use super::decode::{Decoded, Decoder, Rejection};
 use super::inquiry::{Description, Inquiry, Origin};
@@ -119,7 +124,7 @@ fn stop_at(partition: i32, offset: i64, Rejection { reason, demand }: &Rejection
 impl<'a> Source<'a> {
     async fn start(task: &'a Task) -> Result<Self, Failure> {
         let table = task.table()?;
-        let settings = Settings::of(&task.options, &table)?;
+        let settings = Settings::of(&task.options, &table, &task.connector)?;
         let inquiry = Arc::new(Inquiry::new(settings.topic.clone())?);
         let asking = OnThread::new("kafka-ask", inquiry.clone())?;
         let life = settings.tombstone_life;
@@ -128,7 +133,7 @@ impl<'a> Source<'a> {
         Origin::noted(&task.connector.notes).check(&origin, &settings.topic.name).map_err(start_over)?;
         let order = Order::of(&task.connector, &settings, &table, count);
         let mut source = Self {
-            reader: Reader::new(inquiry, origin.clone(), order, task.node.memory().limit_bytes())?,
+            reader: Reader::new(inquiry, origin.clone(), order, &settings.rules, task.node.memory().limit_bytes())?,
             decoder: Decoder::new(table.clone(), settings.rules.clone()),
             partitions: BTreeMap::new(),
             unreached: VecDeque::new(),
@@ -255,7 +260,7 @@ impl<'a> Source<'a> {
         let Some(table) = catalog.current(self.table.lineage).filter(|it| !Arc::ptr_eq(it, &self.table)) else {
             return Ok(false);
         };
-        self.decoder = Decoder::new(table.clone(), Settings::of(&self.task.options, table)?.rules);
+        self.decoder = Decoder::new(table.clone(), rules_of(&self.task.options, table, &self.task.connector)?);
         self.table = table.clone();
         Ok(true)
     }

@@ -10,6 +10,7 @@ mod references;
 mod silence;
 mod statements;
 mod target;
+mod verify;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use self::references::References;
 use self::silence::Watch;
 use self::statements::{KINDS, Kind, Statements, Updating};
 use self::target::Target;
+pub use self::verify::verify;
 use super::pairs::{Pair, Pairs};
 use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
@@ -166,8 +168,12 @@ impl Table {
         Ok(())
     }
 
-    async fn apply(&mut self, time: Time, pairs: Pairs) -> Result<()> {
-        self.advance(time).await?;
+    fn texts_of(&self, signed: &RecordBatch) -> Result<Vec<StringArray>> {
+        let texts = signed.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
+        texts.map(|texts| Ok(texts?.as_string().clone())).collect()
+    }
+
+    async fn apply(&mut self, pairs: Pairs) -> Result<()> {
         let mut copy = self.copy(Statements::COPY_CHANGES).await?;
         let mut expected = [0; KINDS.len()];
         let mut has_null_keys = false;
@@ -302,8 +308,7 @@ impl Destination for Table {
         if step.is_snapshot && diffs(&rows).iter().any(|diff| *diff < 0) {
             return Err(owed());
         }
-        let texts = rows.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
-        let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
+        let texts = self.texts_of(&rows)?;
         // What the first release has cut must still be able to go.
         let is_retracted = BooleanArray::from_iter(diffs(&rows).iter().map(|diff| Some(*diff < 0)));
         for (field, texts) in rows.schema_ref().fields().iter().zip(&texts) {
@@ -347,10 +352,9 @@ impl Destination for Table {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
             return watch.over(self.end_snapshot(step.time)).await;
         }
-        match pairs {
-            Some(pairs) => watch.over(self.apply(step.time, pairs)).await,
-            None => Ok(()),
-        }
+        let Some(pairs) = pairs else { return Ok(()) };
+        watch.over(self.advance(step.time)).await?;
+        watch.over(self.apply(pairs)).await
     }
 
     async fn commit(&mut self, time: Time) -> Result<()> {

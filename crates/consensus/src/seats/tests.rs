@@ -3,7 +3,11 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 
 fn nodes(machines: &str) -> Vec<Node> {
-    let node = |(machine, port): (char, u16)| Node { address: Address::new("node", port), machine: machine.into() };
+    let node = |(machine, port): (char, u16)| Node {
+        address: Address::new("node", port),
+        machine: machine.into(),
+        zone: None,
+    };
     machines.chars().zip(0..).map(node).collect()
 }
 
@@ -21,6 +25,48 @@ fn every_machine_has_a_seat_up_to_seven() {
         [("a", "a"), ("aaaa", "aaa"), ("ab", "ab"), ("aaabbb", "aabb"), ("aabcd", "abcd"), ("abcdefghi", "abcdefg")];
     for (machines, seated) in cases {
         assert_eq!(seated_machines(&founded(machines)), seated);
+    }
+}
+
+/// One machine for each letter, in the zone of that name.
+fn in_zones(zones: &str) -> Vec<Node> {
+    let node = |(node, zone): (Node, char)| Node { zone: Some(zone.into()), ..node };
+    nodes("ABCDEFGHIJKLMNOP").into_iter().zip(zones.chars()).map(node).collect()
+}
+
+#[test]
+fn seats_are_taken_from_the_zones_in_turn() {
+    let cases = [("aaaabbbbcccc", "aaabbcc"), ("aabc", "abc"), ("aaaaabbc", "aabbc"), ("aaaaaaab", "aaaaaab")];
+    for (zones, seated) in cases {
+        let seats = VoterSet::founding(&Address::new("node", 0), in_zones(zones));
+        assert_eq!(
+            String::from_iter(seats.voters().map(|it| zones.as_bytes()[usize::from(it.port())] as char)),
+            seated
+        );
+    }
+}
+
+#[test]
+fn whoever_sat_before_the_voters_come_to_outlive_any_one_of_three_zones_or_more() {
+    let leader = Address::new("node", 0);
+    for seed in 0..500 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let zones = String::from_iter((0..rng.random_range(0..12)).map(|_| rng.random_range('a'..'e'))) + "abc";
+        let zone_of = |node: &Address| zones.as_bytes()[usize::from(node.port())] as char;
+        let mut seats = founded(&"ABCDEFGHIJKLMNOP"[..zones.len()]);
+        for lost in [None, Some(rng.random_range('a'..'d')).filter(|it| *it != zone_of(&leader)), None] {
+            let is_up = |node: &Address| Some(zone_of(node)) != lost;
+            let standing = |node: &Node| if is_up(&node.address) { Standing::Up } else { Standing::Evicted };
+            let listed = Vec::from_iter(in_zones(&zones).into_iter().map(|node| (node.clone(), standing(&node))));
+            let mut steps = 0..30;
+            while let Some(next) = seats.next(&leader, &seats.wanted(&leader, &listed), is_up) {
+                assert!(steps.next().is_some(), "seed {seed}");
+                seats = next;
+            }
+            for gone in ('a'..'e').filter(|gone| lost.is_none_or(|lost| lost == *gone)) {
+                assert!(seats.is_quorum(2, |node| (zone_of(node) != gone).then_some(Warmth::Warm)), "seed {seed}");
+            }
+        }
     }
 }
 

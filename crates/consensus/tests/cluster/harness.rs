@@ -89,6 +89,7 @@ impl Cluster {
         let node = |(machine, port): (char, u16)| Node {
             address: Address::new(&format!("127.{a}.{b}.{c}"), port),
             machine: machine.into(),
+            zone: None,
         };
         // These tests cause errors on purpose, so nothing is logged unless RUST_LOG asks.
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());

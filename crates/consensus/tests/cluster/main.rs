@@ -8,3 +8,5 @@ mod formation;
 mod harness;
 mod random_faults;
 mod size;
+#[cfg(target_os = "linux")]
+mod slow_disks;

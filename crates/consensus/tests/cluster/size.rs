@@ -23,7 +23,7 @@ async fn a_few_large_commands_do_not_pile_up_in_the_log() {
     let network = Network::bind(NetworkConfig::loopback()).await.unwrap();
     let config = Config {
         dir: dir.path().into(),
-        me: Node { address: network.address().clone(), machine: "a".into() },
+        me: Node { address: network.address().clone(), machine: "a".into(), zone: None },
         seeds: Vec::new(),
         bad_disks: 0,
         disk_never_goes_back: false,

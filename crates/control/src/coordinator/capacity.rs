@@ -34,7 +34,7 @@ impl Coordinator {
     ) -> Option<String> {
         topology.node_at(leaving)?;
         let draining = BTreeSet::from_iter(topology.draining.iter().chain(&self.drains).chain([leaving]).cloned());
-        let site = Site { draining: &draining, ..Site::of(topology, passed_over) };
+        let site = Site { draining: &draining, resting: self.relief.resting(), ..Site::of(topology, passed_over) };
         let planned = placement::repair(topology, &site, &HashRanges::default());
 
         let (owned, saved) =

@@ -14,7 +14,7 @@ use super::{Coordinator, Phase};
 use crate::ledger::Draft;
 use crate::placement::{self, Site};
 use crate::topology::{can_save, machines};
-use crate::{Edit, Member, NodeId, Shed, Topology};
+use crate::{Edit, Member, NodeId, Shard, Shed, Topology};
 
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
@@ -150,10 +150,27 @@ impl Coordinator {
         } else {
             old.shards.clone()
         };
+        let mut shards = std::mem::take(&mut draft.shards);
+        // Nodes' numbers are those of `old`.
+        let is_relief = !failed && !must_repair && self.relieve(old, &self.site(&draft), &mut shards);
+        draft.shards = shards;
         let overload = self.overload_at_start(old, &draft);
         draft.shards.iter_mut().filter(|shard| overload.overlaps(shard.range)).for_each(placement::hand_over_early);
-        draft.cause = self.cause(now, old, &draft);
+        draft.cause = self.cause(now, old, &draft, is_relief);
         draft
+    }
+
+    /// Whether shards should begin to move from a node that rests, or back to one that has.
+    pub(super) fn wants_relief(&self, topology: &Topology) -> bool {
+        let site = Site { resting: self.relief.resting(), ..Site::of(topology, &self.ledger.passed_over) };
+        (!site.resting.is_empty() || self.relief.released().next().is_some())
+            && self.relieve(topology, &site, &mut topology.shards.clone())
+    }
+
+    fn relieve(&self, old: &Topology, site: &Site, shards: &mut [Shard]) -> bool {
+        let released = BTreeSet::from_iter(self.relief.released().filter_map(|address| old.node_at(address)));
+        // After a failure the heirs have enough to do, and it is they that are full.
+        old.shards_short_of_copies() == 0 && placement::relieve(site, shards, &(&released & &old.light_members()))
     }
 
     /// The members to pass over from now on, if shards should be placed anew for that.
@@ -190,7 +207,15 @@ impl Coordinator {
     fn site<'a>(&self, draft: &'a Draft) -> Site<'a> {
         let Draft { members, draining, copies, passed_over, .. } = draft;
         let is_uneven = !passed_over.is_empty() || !self.ledger.passed_over.is_empty();
-        Site { members, draining, copies: *copies, passed_over, is_uneven, returning: Vec::new() }
+        Site {
+            members,
+            draining,
+            copies: *copies,
+            passed_over,
+            is_uneven,
+            returning: Vec::new(),
+            resting: self.relief.resting(),
+        }
     }
 
     /// See [`Site::returning`].
@@ -238,7 +263,7 @@ impl Coordinator {
         }
     }
 
-    fn cause(&self, now: Duration, old: &Topology, draft: &Draft) -> String {
+    fn cause(&self, now: Duration, old: &Topology, draft: &Draft, is_relief: bool) -> String {
         let evicted = old.members.iter().find(|member| draft.absent.contains(member)).map(|member| &member.address);
         let new = draft.members.iter().find(|member| !self.roster.is_member(member)).map(|member| &member.address);
         let name = |node: &NodeId| &old.member(*node).address;
@@ -263,15 +288,28 @@ impl Coordinator {
             _ => match draft.passed_over.symmetric_difference(&self.ledger.passed_over).next() {
                 Some(node) if draft.passed_over.contains(node) => format!("{node} can't save new copies"),
                 Some(node) => format!("{node} is given new copies again"),
+                None if is_relief => self.cause_of_relief(old, draft),
                 None => "shards are moving".into(),
             },
+        }
+    }
+
+    fn cause_of_relief(&self, old: &Topology, draft: &Draft) -> String {
+        let (resting, name) = (self.relief.resting(), |node: NodeId| &old.member(node).address);
+        let begun = draft.shards.iter().filter(|it| old.shard_at(it.range.first).goal != it.goal);
+        match begun.filter_map(|it| Some((name(it.owner.node), name(it.next_owner()?.node)))).next() {
+            Some((from, _)) if resting.contains(from) => {
+                format!("{from} is short of cores, and gives its shards to the nodes that have their copies")
+            }
+            Some((_, to)) => format!("{to} has cores to spare again, and takes its shards back"),
+            None => "shards are moving".into(),
         }
     }
 }
 
 /// Whether nothing has changed that placement depends on. A node that has only restarted keeps its shards.
 fn is_same_site(old: &Topology, new: &Draft) -> bool {
-    let seat = |member: &Member| (member.address.clone(), member.machine.clone(), member.workers);
+    let seat = |member: &Member| (member.address.clone(), member.machine.clone(), member.zone.clone(), member.workers);
     old.members.iter().map(seat).eq(new.members.iter().map(seat))
         && old.draining == new.draining
         && old.copies == new.copies

@@ -8,9 +8,11 @@ mod capacity;
 mod clocks;
 mod draft;
 mod health;
+mod overload;
 mod pace;
 mod paths;
 mod prepare;
+mod relief;
 mod review;
 mod run;
 mod stall;
@@ -22,7 +24,7 @@ use consensus::{Node, Standing};
 use exchange::Address;
 use repr::Generation;
 
-use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE};
+use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, PERIOD, SILENCE, UNFINISHED};
 use crate::ledger::{Command, Ledger};
 use crate::membership::MAX_FULL_SURVEY;
 use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
@@ -32,7 +34,9 @@ use clocks::Clocks;
 use draft::Moves;
 pub(crate) use health::Turns;
 use health::{Offence, Roster};
+use overload::Overload;
 pub use pace::{MAX_OPEN_TICKS, STREAMING_TICK};
+use relief::Relief;
 use review::Concerns;
 use run::Run;
 
@@ -78,6 +82,8 @@ pub(crate) enum Action {
     Timer(Duration),
     /// The nodes that may hold a seat in the log.
     Seat(Vec<(Node, Standing)>),
+    /// Whether the voters may give up on this node sooner than usual.
+    Hasten(bool),
     /// Hand the lead to another voter: to this one, if it keeps up with the log.
     Resign(Option<Address>),
 }
@@ -93,13 +99,15 @@ pub(crate) struct Coordinator {
     concerns: Concerns,
     to_shed: Vec<Shed>,
     calm: Calm,
+    overload: Overload,
     moves: Moves,
+    relief: Relief,
     /// Nodes that have been asked to leave, since the last generation was drafted.
     drains: BTreeSet<Address>,
     heartbeat: Every,
     read_clocks: Every,
-    /// Whether the log was last told only of the nodes that have seats already.
-    are_seats_held: bool,
+    /// If the log was last told only of the nodes that have seats already: when most disks were last seen to be failing.
+    seats_held_at: Option<Duration>,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
@@ -123,6 +131,7 @@ impl Coordinator {
         Self {
             settings,
             roster: Roster::new(ledger.topology.as_deref(), predecessor_silence),
+            relief: Relief::new(ledger.topology.as_deref(), &ledger.passed_over),
             turns,
             ledger,
             awake: Awake::default(),
@@ -131,11 +140,12 @@ impl Coordinator {
             concerns: Concerns::default(),
             to_shed: Vec::new(),
             calm: Calm::default(),
+            overload: Overload::default(),
             moves: Moves::default(),
             drains: BTreeSet::new(),
             heartbeat: Every::default(),
             read_clocks: Every::default(),
-            are_seats_held: false,
+            seats_held_at: None,
             review_is_timed: false,
             last_beat: None,
             committed_at: Duration::ZERO,
@@ -213,14 +223,15 @@ impl Coordinator {
             self.moves.observe(awake, &topology, &self.roster);
             run.wants_checkpoint = is_calm && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
-                suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
+                self.roster.probe_silent(awake, &topology, node, out);
             }
             self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
         }
-        if let Some(topology) =
-            self.ledger.topology.clone().filter(|_| self.are_seats_held && !self.roster.are_disks_failing())
+        if self.seats_held_at.is_some()
+            && !self.hold_seats(awake)
+            && let Some(topology) = self.ledger.topology.clone()
         {
-            self.seat(&topology, None, out);
+            self.seat(awake, &topology, None, out);
         }
         self.roster.beat(awake, out);
     }
@@ -286,7 +297,7 @@ impl Coordinator {
             Request::ReplicaReports(replica_reports) => run.take_replica_reports(from, replica_reports),
             Request::Silent(nodes) => {
                 for node in nodes.into_iter().filter(|node| node.index() < topology.members.len()) {
-                    suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
+                    self.roster.probe_silent(awake, &topology, node, out);
                 }
             }
             Request::Drain(Drain { address, is_forced }) => {
@@ -304,7 +315,9 @@ impl Coordinator {
             Request::Trouble(Trouble::Link { peer }) => {
                 let Some(peer) = topology.node_at(&peer) else { return };
                 if self.concerns.broken.insert((from, peer)) {
-                    suspects(&topology, peer).for_each(|address| self.roster.probe(awake, address, out));
+                    for node in tree::children(&topology, Some(peer)).chain([peer]) {
+                        self.roster.probe(awake, &topology.member(node).address, out);
+                    }
                     self.review_soon(out);
                 }
             }
@@ -323,7 +336,7 @@ impl Coordinator {
         let Some(topology) = self.ledger.topology.clone() else { return };
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
-                if run.decided(awake, &self.ledger) {
+                if run.decided(awake, &self.ledger, self.relief.crowded(&topology)) {
                     self.roster.breaks.forgive(|ends| ends.iter().all(|end| topology.members.contains(end)));
                     self.concerns.stall.tried.clear();
                     self.committed_at = awake;
@@ -351,7 +364,7 @@ impl Coordinator {
         out.extend(
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
-        self.seat(&topology, last, out);
+        self.seat(awake, &topology, last, out);
         // What made this node a bad member makes it a bad leader too. For a failing disk, see [`health`].
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
@@ -364,11 +377,18 @@ impl Coordinator {
         }
     }
 
-    /// A change of seats takes several syncs in a row. While most disks are failing it would end the term, so no seat is given.
-    fn seat(&mut self, topology: &Topology, last: Option<&Topology>, out: &mut Vec<Action>) {
-        self.are_seats_held = self.roster.are_disks_failing();
+    /// A change of seats takes several syncs in a row. While most disks are failing, ticks need those, so no seat is given.
+    /// A disk's figure is that of its last sync, which may have seemed quick, so the hold outlasts a tick. Says whether it is on.
+    fn hold_seats(&mut self, awake: Duration) -> bool {
+        let earlier = self.seats_held_at.filter(|at| awake < *at + UNFINISHED);
+        self.seats_held_at = self.roster.are_disks_failing().then_some(awake).or(earlier);
+        self.seats_held_at.is_some()
+    }
+
+    fn seat(&mut self, awake: Duration, topology: &Topology, last: Option<&Topology>, out: &mut Vec<Action>) {
+        let are_held = self.hold_seats(awake);
         let mut standings = standings(topology, last, self.clocks.voters());
-        standings.retain(|(node, _)| !self.are_seats_held || self.clocks.voters().contains(&node.address));
+        standings.retain(|(node, _)| !are_held || self.clocks.voters().contains(&node.address));
         out.push(Action::Seat(standings));
     }
 
@@ -429,11 +449,6 @@ impl Coordinator {
     }
 }
 
-/// A node, and its children too: a dead relay can't say that they are silent.
-fn suspects(topology: &Topology, node: NodeId) -> impl Iterator<Item = &Address> {
-    tree::children(topology, Some(node)).chain([node]).map(|node| &topology.member(node).address)
-}
-
 /// The log hears of the nodes that only the `last` topology knew, and of `voters` that none does, so that it unseats them.
 fn standings(topology: &Topology, last: Option<&Topology>, voters: &[Address]) -> Vec<(Node, Standing)> {
     let present = |address| if topology.draining.contains(address) { Standing::Leaving } else { Standing::Up };
@@ -441,9 +456,12 @@ fn standings(topology: &Topology, last: Option<&Topology>, voters: &[Address]) -
     let known = known
         .map(|member| (member, Standing::Leaving))
         .chain(topology.absent.iter().map(|member| (member, Standing::Evicted)))
-        .chain(topology.members.iter().map(|member| (member, present(&member.address))))
-        .map(|(member, standing)| (&member.address, (&*member.machine, standing)));
-    let latest = BTreeMap::from_iter(voters.iter().map(|voter| (voter, ("", Standing::Leaving))).chain(known));
-    let node = |address: &Address, machine: &str| Node { address: address.clone(), machine: machine.to_owned() };
-    latest.into_iter().map(|(address, (machine, standing))| (node(address, machine), standing)).collect()
+        .chain(topology.members.iter().map(|member| (member, present(&member.address))));
+    let seat = |address: &Address, machine: &str, zone: Option<&str>, standing| {
+        let node = Node { address: address.clone(), machine: machine.into(), zone: zone.map(Into::into) };
+        (address.clone(), (node, standing))
+    };
+    let known = known.map(|(it, standing)| seat(&it.address, &it.machine, it.zone.as_deref(), standing));
+    let voters = voters.iter().map(|voter| seat(voter, "", None, Standing::Leaving));
+    BTreeMap::from_iter(voters.chain(known)).into_values().collect()
 }

@@ -12,6 +12,7 @@ use repr::HashRange;
 use super::health::{
     self, Aim, Health, Lead, Offence, Situation, Verdict, has_in_sync_replica, holders, includes, sorted,
 };
+use super::relief::Scene;
 use super::stall::Stall;
 use super::{Action, Coordinator, Phase, calm};
 use crate::clock::{BEAT, DATA_WAIT, GOOD_STANDING, MIN_SILENCE, OVERDUE_TICK, WINDOW, beats};
@@ -131,6 +132,14 @@ impl Coordinator {
     /// Brings the roster up to date, has it judged, and does all that needs no new generation.
     fn take_verdict(&mut self, now: Duration, topology: &Topology, out: &mut Vec<Action>) -> Verdict {
         self.roster.follow_probations(now, topology);
+        let run = if let Phase::Running(run) = &self.phase { Some(run) } else { None };
+        self.overload.observe(now, run.and_then(|run| run.keeps_beat()));
+        let is_urgent = run.is_some_and(|run| run.has_input(now)) && !self.overload.is_present();
+        if is_urgent {
+            health::give_up_early(&mut self.roster, now, topology);
+        }
+        let me = topology.node_at(&self.settings.address).filter(|_| is_urgent);
+        out.push(Action::Hasten(me.is_some_and(|me| health::is_dispensable(&self.roster, now, topology, me))));
         for (from, peer) in self.concerns.broken.iter().filter(|(from, peer)| from != peer) {
             let ends = [topology.member(*from), topology.member(*peer)];
             if ends.iter().all(|end| self.roster.has_answered(end)) {
@@ -154,6 +163,8 @@ impl Coordinator {
             run.report_stragglers(&verdict.stragglers);
             let measured = self.roster.measured_members(now, topology);
             run.set_slow_disk(measured.iter().flatten().any(|it| it.has_failing_disk()));
+            let lacks_memory = self.concerns.stall.lacks_memory();
+            self.relief.observe(now, &Scene { topology, measured: &measured, late_at: run.late_at(), lacks_memory });
         }
         match &verdict.lead {
             Lead::Keep => {}
@@ -184,6 +195,7 @@ impl Coordinator {
             stall: &self.concerns.stall,
             unwanted: unwanted.iter().map(|it| it.member.incarnation).collect(),
             are_ticks_late: run.is_some_and(|run| run.was_late_within(now, WINDOW)),
+            is_overloaded: self.overload.is_present(),
             tick_age: run.and_then(|run| run.awaited()).map_or(Duration::ZERO, |tick| now - tick.since),
             outage: now - self.committed_at,
             is_blocked: self.concerns.blocked.is_some(),
@@ -203,20 +215,27 @@ impl Coordinator {
         let sets_aside = !self.roster.views_to_set_aside().is_subset(&topology.set_aside);
         let is_stuck = retry || sets_aside || self.can_relieve(topology) || self.removal_for_room().is_some();
         let failed = gathering || is_stuck || self.has_lost_member(now, topology, &members);
-        let is_wanted = members != topology.members || self.ledger.keeps_erased();
+        let wants_relief = self.wants_relief(topology);
+        let is_wanted = members != topology.members || self.ledger.keeps_erased() || wants_relief;
         let is_filled =
             || placement::can_switch(topology) || placement::handovers(topology).values().any(|it| it.filled > 0);
         // While the catalog keeps changing, a node that waits to join has to plan it again and again.
         let is_preparing =
             self.roster.present(now).any(|it| !self.is_prepared(it) && !self.has_left(topology, &it.member));
-        let objection = self.objection_to_plans(now);
+        let objection = match &self.phase {
+            // It only names new owners, and a checkpoint is under way for most of the time in which it is needed.
+            Phase::Running(run) if wants_relief && members == topology.members => {
+                self.calm.objection(now, run, Default::default())
+            }
+            _ => self.objection_to_plans(now),
+        };
         self.calm.count(
             now,
             is_wanted || is_preparing || topology.shards_moving() > 0,
             objection.is_some() && (is_wanted || is_filled()),
         );
         let is_planned = !failed && !self.is_repair(now, topology, &members);
-        if !failed && !(self.has_plans(now, topology, &members) && (objection.is_none() || !is_planned)) {
+        if !failed && !(self.has_plans(now, topology, &members, wants_relief) && (objection.is_none() || !is_planned)) {
             self.concerns.wanted_since = None;
             return Ok(None);
         }
@@ -299,7 +318,7 @@ impl Coordinator {
     }
 
     /// Whether there is a change to make that no failure forces.
-    fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
+    fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member], wants_relief: bool) -> bool {
         // An operator waits for the answer to a drain.
         let may_end = |run| !calm::is_young(now, run) || !self.drains.is_empty();
         let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed() && may_end(run));
@@ -313,6 +332,7 @@ impl Coordinator {
         committing
             && (!self.drains.is_empty()
                 || self.ledger.keeps_erased()
+                || wants_relief
                 || self.moves.is_due(now, topology)
                 || self.to_pass_over(now, topology).is_some())
     }

@@ -106,13 +106,32 @@ impl Run {
     pub fn note_lateness(&mut self, now: Duration, uptime: Duration) {
         self.paths.advance(uptime);
         let oldest = self.latest_ticks.iter().find(|(time, _)| *time > self.feed.known().committed);
-        if oldest.is_some_and(|(_, opened)| uptime >= *opened + LATE + pace::leeway(self.workers)) {
+        // So is a tick that it has failed to open.
+        let next = self.latest_ticks.back().map(|(_, opened)| *opened + 2 * pace::STREAMING_TICK);
+        if oldest
+            .map(|(_, opened)| *opened)
+            .or(next)
+            .is_some_and(|due| uptime >= due + LATE + pace::leeway(self.workers))
+        {
             self.late_at = Some(now);
         }
     }
 
+    pub fn late_at(&self) -> Option<Duration> {
+        self.late_at
+    }
+
     pub fn was_late_within(&self, now: Duration, span: Duration) -> bool {
         self.late_at.is_some_and(|at| now < at + span)
+    }
+
+    /// Whether ticks have lately carried any.
+    pub fn has_input(&self, now: Duration) -> bool {
+        self.tally.vote.updates > 0 && now < self.pace.input_at + WINDOW
+    }
+
+    pub fn keeps_beat(&self) -> Option<bool> {
+        self.has_committed().then(|| self.pace.keeps_beat())
     }
 
     pub fn are_views_behind(&self) -> bool {
@@ -229,7 +248,7 @@ impl Run {
     }
 
     /// Says whether ticks have committed.
-    pub fn decided(&mut self, now: Duration, ledger: &Ledger) -> bool {
+    pub fn decided(&mut self, now: Duration, ledger: &Ledger, crowded: Vec<NodeId>) -> bool {
         self.proposing = false;
         self.feed.topology = ledger.topology.clone().unwrap_or_else(|| self.topology().clone());
         self.feed.ticks.retain(|tick| tick.open.time > ledger.committed);
@@ -254,6 +273,7 @@ impl Run {
             cost,
             path,
             last_reopened,
+            crowded,
             catalog_version: ledger.catalog.version,
             catalog: None,
         });

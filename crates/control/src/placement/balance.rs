@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use repr::HashRange;
 
 use super::{Site, min_shards_a_worker};
-use crate::{NodeId, Owner};
+use crate::{Member, NodeId, Owner};
 
 /// A range's width, coarse enough that ranges which were cut to be equal are.
 fn weight(range: HashRange) -> u64 {
@@ -31,14 +31,19 @@ pub(super) struct Offer {
 /// How much each worker owns.
 pub(super) struct Loads {
     staying: BTreeMap<Owner, u64>,
+    /// With those that rest.
     draining: BTreeMap<Owner, u64>,
 }
 
 impl Loads {
     pub fn new(site: &Site) -> Self {
         let mut loads = Self { staying: BTreeMap::new(), draining: BTreeMap::new() };
+        let is_off =
+            |member: &Member| site.draining.contains(&member.address) || site.resting.contains(&member.address);
+        let may_rest = !site.members.iter().all(is_off);
         for (member, id) in site.members.iter().zip(0..) {
-            let group = if site.draining.contains(&member.address) { &mut loads.draining } else { &mut loads.staying };
+            let is_off = if may_rest { is_off(member) } else { site.draining.contains(&member.address) };
+            let group = if is_off { &mut loads.draining } else { &mut loads.staying };
             group.extend((0..member.workers).map(|worker| (Owner { node: NodeId(id), worker }, 0)));
         }
         loads
@@ -53,6 +58,21 @@ impl Loads {
         if let Some(load) = self.staying.get_mut(&owner).or(self.draining.get_mut(&owner)) {
             *load += weight(range);
         }
+    }
+
+    /// That of a worker which is staying.
+    pub fn of(&self, owner: Owner) -> Option<u64> {
+        self.staying.get(&owner).copied()
+    }
+
+    pub fn pass(&mut self, range: HashRange, from: Owner, to: Owner) {
+        self.staying.entry(from).and_modify(|load| *load -= weight(range));
+        self.add(to, range);
+    }
+
+    /// Whether two workers that are staying would be more even if one passed `range` to the other.
+    pub fn narrows_gap(&self, range: HashRange, from: Owner, to: Owner) -> bool {
+        self.of(from).zip(self.of(to)).is_some_and(|(from, to)| is_worth_moving(from.saturating_sub(to), weight(range)))
     }
 
     /// The least loaded worker of `nodes`, preferring those that are staying.
@@ -112,8 +132,7 @@ impl Loads {
             if !is_worth_moving(self.staying[&from] - self.staying[&to], moved) {
                 break;
             }
-            self.staying.entry(from).and_modify(|load| *load -= moved);
-            self.add(to, shards[shard].0);
+            self.pass(shards[shard].0, from, to);
             moves.push((shard, to));
         }
         deal(shards, moves, &mut owners);
@@ -132,8 +151,7 @@ impl Loads {
             let Some(&load) = self.staying.get(&to).filter(|load| **load + rounding < fair_share) else { continue };
             let can_give = |giver: &u64| *giver > fair_share + rounding && is_worth_moving(giver - load, weight(range));
             if to.node != from.node && self.staying.get(&from).is_none_or(can_give) && moved.insert(offer.shard) {
-                self.staying.entry(from).and_modify(|load| *load -= weight(range));
-                self.add(to, range);
+                self.pass(range, from, to);
                 moves.push((offer.shard, to));
             }
         }

@@ -3,11 +3,12 @@
 //! No node that may hold data is ever dropped from a shard: it stays as a copy, or is remembered as a former
 //! holder. An owner changes only when its node is gone or too small, or when all the copies of the shard's goal are whole.
 //! Copies are on different machines, except that a moving shard keeps its old ones until it switches, and that an
-//! owner which can't save its own has a stand-in ([`stand_ins`]).
+//! owner which can't save its own has a stand-in ([`stand_ins`]). They are in as many zones as have the nodes for that.
 
 mod affinity;
 mod balance;
 mod neighbours;
+mod relief;
 mod spread;
 mod stand_ins;
 #[cfg(test)]
@@ -20,7 +21,9 @@ use repr::{HashRange, HashRanges};
 
 use crate::{Goal, Member, NodeId, Owner, Replica, Shard, Topology};
 use balance::Loads;
+pub(crate) use neighbours::MAX_NEIGHBOURS;
 use neighbours::Ring;
+pub(crate) use relief::relieve;
 pub(crate) use stand_ins::can_stand_in;
 
 /// A worker owns from this many shards to twice as many.
@@ -32,6 +35,7 @@ fn min_shards_a_worker() -> usize {
 }
 
 /// The cluster that shards are to be placed on.
+#[derive(Clone)]
 pub(crate) struct Site<'a> {
     /// Not empty, and sorted by machine.
     pub members: &'a [Member],
@@ -44,6 +48,8 @@ pub(crate) struct Site<'a> {
     pub is_uneven: bool,
     /// Members that were not in the last generation, with the key hashes that their disks have snapshots of.
     pub returning: Vec<(NodeId, HashRanges)>,
+    /// Members that keep copies, but are to own no shard that another can.
+    pub resting: BTreeSet<Address>,
 }
 
 impl<'a> Site<'a> {
@@ -57,6 +63,7 @@ impl<'a> Site<'a> {
             passed_over,
             is_uneven,
             returning: Vec::new(),
+            resting: BTreeSet::new(),
         }
     }
 }
@@ -94,10 +101,9 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
 
     let mut loads = Loads::new(site);
     let owners = take_over(old, site, &renamed, &holders, unloadable, &mut loads);
-    let count = ring.copies_now();
-    let mut sets: Vec<_> =
-        owners.iter().zip(&holders).map(|(owner, held)| ring.apart(owner.node, held.best_first(), count)).collect();
-    ring.complete(&mut sets, count);
+    let kept = |(owner, held): (&Owner, &Holders)| ring.keep(owner.node, &held.with(true), held.best_first());
+    let mut sets = Vec::from_iter(owners.iter().zip(&holders).map(kept));
+    ring.complete(&mut sets, ring.copies_now());
     let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
     let moving = old.shards.iter().any(|shard| shard.goal.is_some());
     if grown || moving {
@@ -118,7 +124,8 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     // A lone failure starts no move, since the node may be back soon. Nor does one that comes in the middle of others.
     let mut planned = Loads::new(site);
     shards.iter().for_each(|(shard, held)| planned.add(held.next_owner.unwrap_or(shard.owner), shard.range));
-    if grown || site.is_uneven || !site.draining.is_empty() || planned.is_lopsided() {
+    let is_spread = shards.iter().all(|(shard, held)| ring.is_spread(&planned_copies(shard, held, &ring)));
+    if grown || site.is_uneven || !site.draining.is_empty() || planned.is_lopsided() || !is_spread {
         shards = set_goals(shards, site, &ring, loads);
     } else {
         keep_goals(&mut shards, &ring);
@@ -293,7 +300,7 @@ fn set_goals<'a>(
     let mut sets = ring.ideal(owners.iter().zip(&split).map(preferred).collect());
     let mut uses = BTreeMap::new();
     for ((shard, holders), set) in as_held.iter().zip(split.iter().map(holding)).zip(&mut sets) {
-        stand_ins::amend_replicas(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);
+        stand_ins::amend_replicas(site, shard, set, &holders, ring, &mut uses);
     }
     for (((shard, held), owner), copies) in split.iter_mut().zip(owners).zip(sets) {
         aim(shard, held, Goal { owner, copies });
@@ -304,11 +311,16 @@ fn set_goals<'a>(
 /// Lets the moves that have begun go on, without the nodes that are gone.
 fn keep_goals(shards: &mut [(Shard, &Holders)], ring: &Ring) {
     for (shard, held) in shards.iter_mut().filter(|(_, held)| held.goal_owner.is_some()) {
-        let owner = held.next_owner.unwrap_or(shard.owner);
-        let holders = held.goal_replicas.iter().copied().chain(shard.copies.iter().map(|copy| copy.node));
-        let copies = ring.apart(owner.node, holders, ring.copies_now());
-        aim(shard, held, Goal { owner, copies });
+        let goal = Goal { owner: held.next_owner.unwrap_or(shard.owner), copies: planned_copies(shard, held, ring) };
+        aim(shard, held, goal);
     }
+}
+
+/// The copies that `shard` ends up with if its move goes on, and no other starts.
+fn planned_copies(shard: &Shard, held: &Holders, ring: &Ring) -> Vec<NodeId> {
+    let goal = held.goal_replicas.iter().copied().filter(|_| held.goal_owner.is_some());
+    let holders = Vec::from_iter(goal.chain(shard.copies.iter().map(|copy| copy.node)));
+    ring.keep(held.next_owner.unwrap_or(shard.owner).node, &holders, std::iter::empty())
 }
 
 /// Gives `shard` the `goal` and the copies that it needs, unless it is there already.

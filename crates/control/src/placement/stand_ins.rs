@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Site;
 use super::balance::Loads;
+use super::neighbours::Ring;
 use crate::topology::machines;
 use crate::{Goal, NodeId, Owner, Shard, Topology};
 
@@ -76,14 +77,14 @@ pub(super) fn amend_owners(site: &Site, shards: &[Shard], owners: &mut [Owner]) 
     }
 }
 
-/// Replaces the stuck nodes in `set`: with the first of `holders` that will do, or else with one of the owner's `neighbours`,
-/// or with any node. The owner, which comes first, stays beside its stand-in. `uses` counts how often each has stood in.
+/// Replaces the stuck nodes in `set`: with the first of `holders` that will do, or else with one of the owner's neighbours,
+/// or with any node, and above all in a zone that lacks a copy. The owner, which comes first, stays beside its stand-in. `uses` counts how often each has stood in.
 pub(super) fn amend_replicas(
     site: &Site,
     shard: &Shard,
     set: &mut Vec<NodeId>,
     holders: &[NodeId],
-    neighbours: &[NodeId],
+    ring: &Ring,
     uses: &mut BTreeMap<NodeId, usize>,
 ) {
     let owner = set[0];
@@ -94,7 +95,7 @@ pub(super) fn amend_replicas(
     loop {
         let rank = |node: &NodeId| {
             let as_holder = holders.iter().position(|holder| holder == node).unwrap_or(holders.len());
-            (as_holder, !neighbours.contains(node), uses.get(node).copied())
+            (!ring.fits(set, *node), as_holder, !ring.neighbours(owner).contains(node), uses.get(node).copied())
         };
         let Some(stand_in) = site.stand_ins(shard, set).min_by_key(rank) else { break };
         *uses.entry(stand_in).or_default() += 1;

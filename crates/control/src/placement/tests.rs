@@ -15,6 +15,7 @@ fn members(numbers: impl IntoIterator<Item = u16>, a_machine: u16, workers: u32)
     let member = |number: u16| Member {
         address: Address::new("host", number),
         machine: format!("{:04}", number / a_machine).into(),
+        zone: None,
         workers,
         copies: None,
         incarnation: Incarnation(0),
@@ -31,6 +32,7 @@ fn topology(members: Vec<Member>, copies: u32, key_hash: impl FnOnce(&Site) -> V
         passed_over: &draining,
         is_uneven: false,
         returning: Vec::new(),
+        resting: BTreeSet::new(),
     });
     let draft = Draft {
         set_aside: Default::default(),
@@ -133,7 +135,7 @@ fn restart(before: &Topology, number: u16, is_replaced: bool) -> (Topology, usiz
     let mut without = topology(others, before.copies, |site| repair(before, site, &Default::default()));
     without.shards.iter_mut().flat_map(|shard| &mut shard.copies).for_each(|copy| copy.whole |= is_replaced);
     let after = topology(before.members.clone(), before.copies, |site| {
-        repair(&without, &Site { returning: vec![(node, held.clone())], ..*site }, &Default::default())
+        repair(&without, &Site { returning: vec![(node, held.clone())], ..site.clone() }, &Default::default())
     });
     let new_replicas = |shard: &Shard| {
         let was = without.shard_at(shard.range.first);
@@ -227,6 +229,85 @@ fn shards_switch_only_once_their_copies_are_filled_and_then_all_at_once() {
     let switched = switch(&moving, &BTreeSet::new());
     assert!(switched.iter().all(|shard| shard.goal.is_none()));
     assert!((4..8).all(|node| switched.iter().filter(|shard| shard.owner.node == NodeId(node)).count() >= 8));
+}
+
+/// Members with these numbers, each on its own machine, and in the zone that `zones` has at that place.
+fn in_zones(numbers: impl IntoIterator<Item = u16>, zones: &str) -> Vec<Member> {
+    let zone = |member: &Member| zones[usize::from(member.address.port())..][..1].into();
+    members(numbers, 1, 2).into_iter().map(|member| Member { zone: Some(zone(&member)), ..member }).collect()
+}
+
+/// The fewest zones that a shard is in, and the most copies that a node has as a multiple of the mean.
+fn spread(topology: &Topology) -> (usize, f64) {
+    let zones = |it: &Shard| BTreeSet::from_iter(it.copies.iter().map(|it| topology.member(it.node).domain())).len();
+    let kept = |node| topology.kept_by(node).map(|shard| shard.range.width()).sum::<u128>() as f64;
+    let mean = HashRange::ALL.width() as f64 * f64::from(topology.copies) / topology.members.len() as f64;
+    (topology.shards.iter().map(zones).min().unwrap(), topology.nodes().map(kept).fold(0.0, f64::max) / mean)
+}
+
+#[test]
+fn shards_are_in_as_many_zones_as_have_the_nodes_for_that() {
+    let large = ["a", "b", "c"].map(|zone| zone.repeat(21)).concat();
+    let lopsided = ["a".repeat(10), "b".repeat(10), "c".into()].concat();
+    let cases = [
+        ("abcabc", 3, 3, 1.01),
+        (&large, 3, 3, 1.01),
+        (&large, 2, 2, 1.01),
+        ("aaaabbbccc", 3, 3, 1.25),
+        ("aabbc", 3, 3, 1.7),
+        ("aaaaabbbbb", 3, 2, 1.2),
+        (&lopsided, 3, 2, 1.3),
+        ("aaaaaaaaab", 3, 1, 1.3),
+    ];
+    for (zones, copies, fewest, most) in cases {
+        let nodes = || 0..zones.len() as u16;
+        let named_later = settle(&topology(members(nodes(), 1, 2), copies, found), in_zones(nodes(), zones));
+        for topology in [topology(in_zones(nodes(), zones), copies, found), named_later] {
+            let found = spread(&topology);
+            println!("{zones} with {copies} copies: {found:.2?}");
+            assert!(found.0 == fewest && found.1 <= most, "{zones} with {copies} copies: {found:?}");
+            assert_eq!(topology.shards_in_one_zone() == 0, fewest > 1);
+        }
+    }
+}
+
+#[test]
+fn a_lost_zone_is_made_up_for_in_both_others_and_gets_its_copies_back_with_none_dropped_early() {
+    let zones = "abc".repeat(10);
+    let founded = topology(in_zones(0..30, &zones), 3, found);
+    let mut now = settle(&founded, in_zones((0..30).filter(|node| node % 3 != 2), &zones));
+    assert!(spread(&now).0 == 2 && spread(&now).1 < 1.2 && worst_load(&now) < 1.15, "{:?}", spread(&now));
+    for back in 1..=10 {
+        let members = in_zones((0..30).filter(|node| node % 3 != 2 || node / 3 < back), &zones);
+        let moving = topology(members, 3, |site| repair(&now, site, &Default::default()));
+        assert_eq!((moving.shards_short_of_copies(), moving.shards_in_one_zone()), (0, 0));
+        now = finish(moving);
+        assert!(spread(&now).0 >= 2 && spread(&now).1 < 2.2, "with {back} back: {:?}", spread(&now));
+    }
+    assert!(spread(&now).0 == 3 && spread(&now).1 < 1.1, "{:?}", spread(&now));
+}
+
+#[test]
+fn among_zones_a_failure_starts_no_move_a_restart_fetches_nothing_new_and_a_join_moves_little() {
+    let zones = "abc".repeat(43);
+    for nodes in [9, 10, 32, 128] {
+        let before = topology(in_zones(0..nodes, &zones), 3, found);
+        let without = topology(in_zones(1..nodes, &zones), 3, |site| repair(&before, site, &Default::default()));
+        assert_eq!((without.shards_moving(), spread(&without).0), (0, 3));
+        assert_eq!(restart(&before, 4, true).1, 0, "{nodes} nodes");
+        let grown = topology(in_zones(0..=nodes, &zones), 3, |site| repair(&before, site, &Default::default()));
+        let copies = || grown.shards.iter().flat_map(|shard| &shard.copies);
+        let filled = copies().filter(|copy| !copy.whole).count() as f64 / (3 * grown.shards.len()) as f64;
+        println!("a node that joins {nodes} has {filled:.3} of all copies filled");
+        assert!(filled < 0.1 + 2.0 / f64::from(nodes));
+    }
+}
+
+#[test]
+fn a_zone_is_stored_with_its_member() {
+    for member in [in_zones([0], "a"), members([0], 1, 1)].concat() {
+        assert_eq!(postcard::from_bytes::<Member>(&postcard::to_stdvec(&member).unwrap()).unwrap(), member);
+    }
 }
 
 proptest! {

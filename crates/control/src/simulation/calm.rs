@@ -1,6 +1,9 @@
 //! Checks that the cluster's remedies do no harm: moves wait for calm, nobody is shed for its cores, and generations don't storm.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use repr::Time;
 
 use super::stragglers::loaded;
 use super::tests::{assert_holds_unless, settled, shape};
@@ -13,7 +16,9 @@ pub(super) struct Unrest {
     /// When every node was last a member, and every shard in its place.
     settled_at: Duration,
     committed_at: Duration,
-    /// When two commits of this generation were last far apart, and when views were last known to be behind in it.
+    /// When the first member heard of each tick.
+    pub opened_at: BTreeMap<Time, Duration>,
+    /// When a tick of this generation was last slow or far from the one before, and when views were last known to be behind in it.
     late_at: Option<Duration>,
     behind_at: Option<Duration>,
     proposed_at: Vec<Duration>,
@@ -26,11 +31,12 @@ impl World {
         let (now, running) = (self.now, self.hosts.iter().filter(|host| host.process.is_some()).count());
         let unrest = &mut self.unrest;
         let draft = match command {
-            Command::Commit { previous, .. } => {
+            Command::Commit { previous, time, .. } => {
                 let last = std::mem::replace(&mut unrest.committed_at, now);
                 let is_rest = running == old.members.len() && old.shards_moving() == 0 && old.draining.is_empty();
                 unrest.settled_at = if is_rest { now } else { unrest.settled_at };
-                let is_late = *previous > old.start && now >= last + ms(1_500);
+                let is_slow = unrest.opened_at.get(time).is_some_and(|at| now >= *at + ms(600));
+                let is_late = is_slow || (*previous > old.start && now >= last + ms(1_500));
                 unrest.late_at = is_late.then_some(now).or(unrest.late_at);
                 unrest.behind_at = unrest.behind_at.or(Some(now)).filter(|_| now < self.views_behind_until);
                 return;

@@ -43,6 +43,7 @@ pub(super) fn run(seed: u64, bug: Option<Bug>) -> (World, Checked) {
     let shape = Shape {
         nodes,
         nodes_a_machine,
+        zones: [0, 3, 0, 2, 3][seed as usize / 8 % 5],
         spares: rng.random_range(0..=2),
         workers: rng.random_range(1..=2),
         copies: if nodes == 2 { 2 } else { rng.random_range(2..=3) },
@@ -76,7 +77,7 @@ impl World {
         self.after(after, Event::Fault(fault));
     }
 
-    fn draw_fault(&mut self, bad_clock: HostId) -> Checked {
+    pub(super) fn draw_fault(&mut self, bad_clock: HostId) -> Checked {
         let any = self.rng.random_range(0..self.hosts.len());
         let host = self.log.leader.filter(|_| self.rng.random_bool(0.25)).unwrap_or(any);
         let other = self.rng.random_range(0..self.hosts.len());
@@ -84,6 +85,7 @@ impl World {
         let lasts = self.up_to(longest);
         match self.rng.random_range(0..23) {
             0 | 1 => self.crash(|it| it == host, true, lasts),
+            3 if self.shape.zones > 0 => self.lose_zone(host, lasts),
             2 | 3 => {
                 let a_machine = self.shape.nodes_a_machine;
                 self.crash(|it| it / a_machine == host / a_machine, false, lasts);
@@ -286,7 +288,7 @@ impl World {
             if let Some(topology) =
                 self.log.ledger.topology.as_ref().filter(|_| was_whole && is_steady && self.unrepaired().is_none())
             {
-                return self.check_replicas(topology);
+                return self.check_replicas(topology).and_then(|()| self.check_zones(topology));
             }
         }
         Err(format!("no repair by {:.0?}: {}", self.now, self.unrepaired().unwrap_or("ticks are not steady".into())))

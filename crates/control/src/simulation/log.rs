@@ -18,6 +18,8 @@ use crate::ledger::{Command, Ledger};
 #[derive(Default)]
 pub(super) struct Log {
     pub voters: Vec<HostId>,
+    /// How many nodes the coordinator has last listed. The model's voters never change.
+    pub may_be_seated: usize,
     /// Voters whose disk may have lost entries, and that have not caught up since.
     pub suspect: BTreeSet<HostId>,
     pub leader: Option<HostId>,
@@ -32,6 +34,7 @@ pub(super) struct Log {
     lost: Option<Command>,
     /// How many attempts at an election in a row have found the leader without a majority.
     leaderless: u32,
+    is_leader_dispensable: bool,
 }
 
 pub(super) enum Step {
@@ -72,6 +75,12 @@ impl World {
             );
         }
         self.after(ms(1), Event::Log(Step::Confirm(term, generation)));
+    }
+
+    pub(super) fn hasten(&mut self, term: u64, is_dispensable: bool) {
+        if term == self.log.term && self.leader_with_majority().is_some() {
+            self.log.is_leader_dispensable = is_dispensable && !self.has(Bug::FullLease);
+        }
     }
 
     pub(super) fn resign_to(&mut self, host: HostId, term: u64, successor: Option<HostId>) {
@@ -175,7 +184,8 @@ impl World {
 
     fn elect(&mut self) -> Checked {
         self.log.leaderless = if self.leader_with_majority().is_some() { 0 } else { self.log.leaderless + 1 };
-        let Some(&host) = self.log.voters.choose(&mut self.rng).filter(|_| self.log.leaderless >= 8) else {
+        let lease = if self.log.is_leader_dispensable { 5 } else { 8 };
+        let Some(&host) = self.log.voters.choose(&mut self.rng).filter(|_| self.log.leaderless >= lease) else {
             return Ok(());
         };
         let host = self.log.successor.take().unwrap_or(host);
@@ -199,7 +209,7 @@ impl World {
             let unaware = self.up_to(ms(6000));
             self.after(unaware, Event::Log(Step::Resign(deposed, self.log.term)));
         }
-        (self.log.term, self.log.leaderless) = (self.log.term + 1, 0);
+        (self.log.term, self.log.leaderless, self.log.is_leader_dispensable) = (self.log.term + 1, 0, false);
         self.note(format_args!("{host} leads"));
         self.lead(host)
     }

@@ -9,14 +9,18 @@ mod calm;
 mod capacity;
 mod disk;
 mod faults;
+mod haste;
 mod history;
 mod known_cuts;
 mod log;
 mod node;
 mod refusals;
+mod relief;
 mod repair;
+mod seats;
 mod stragglers;
 mod tests;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,6 +73,8 @@ enum Bug {
     HiddenViewLag,
     /// Plans wait for calm, however long that takes.
     EndlessWait,
+    /// A node is shed as soon under overload as at any other time.
+    UnnoticedOverload,
     /// A node takes its wait for cores for a pause.
     CoresAsPauses,
     /// A node speaks of a sync only once it has ended.
@@ -88,6 +94,18 @@ enum Bug {
     OneSwitchForAll,
     /// A node that returns does not say which snapshots it has.
     UnmentionedSnapshots,
+    /// A node does not say which zone it is in.
+    UnmentionedZone,
+    /// A node says that half of its cores are idle, whatever they do.
+    AlwaysIdle,
+    /// The voters wait as long for a leader that is dispensable.
+    FullLease,
+    /// A node says that others take the cores which it uses itself.
+    OwnWorkAsTheft,
+    /// A node that is not full says that the time which its host takes is idle.
+    TheftAsIdleness,
+    /// A node does not say how much memory it uses.
+    UnmentionedMemory,
 }
 
 /// The cluster to simulate.
@@ -95,6 +113,8 @@ enum Bug {
 struct Shape {
     nodes: usize,
     nodes_a_machine: usize,
+    /// The machines are in so many zones in turn, or in none.
+    zones: usize,
     /// Further nodes, which are not started until a fault adds them.
     spares: usize,
     workers: u32,
@@ -288,12 +308,14 @@ impl World {
     fn start(&mut self, id: HostId) {
         let incarnation = Incarnation(self.rng.random());
         let disk = self.with_sizes(id, Default::default()).disk;
+        let zone = self.zone_of(id).filter(|_| !self.has(Bug::UnmentionedZone));
         let host = &mut self.hosts[id];
         if host.process.is_none() {
             let machine = format!("machine{:04}", host.machine).into();
             let member = Member {
                 address: host.address.clone(),
                 machine,
+                zone: zone.map(|zone| format!("zone{zone}").into()),
                 workers: self.shape.workers,
                 copies: Some(self.shape.copies),
                 incarnation,
@@ -444,6 +466,7 @@ impl World {
             Some(Bug::PlansAmongLateTicks) => coordinator.pretend_to_have_waited(ms(10_000)),
             Some(Bug::PlansDuringCheckpoints) => coordinator.pretend_to_have_waited(ms(40_000)),
             Some(Bug::EndlessWait) => coordinator.pretend_to_have_waited(ms(0)),
+            Some(Bug::UnnoticedOverload) => coordinator.forget_overload(),
             _ => {}
         }
         for action in coordinator.on(now, event) {
@@ -455,7 +478,8 @@ impl World {
                 coordinator::Action::Timer(delay) => {
                     self.after_on(delay, host, Local::Coordinator(term, Box::new(coordinator::Event::Timer)));
                 }
-                coordinator::Action::Seat(_) => {}
+                coordinator::Action::Seat(nodes) => self.log.may_be_seated = nodes.len(),
+                coordinator::Action::Hasten(is_dispensable) => self.hasten(term, is_dispensable),
                 coordinator::Action::Resign(successor) => {
                     let turns = &mut self.hosts[host].process.as_mut().expect("it has a coordinator").turns;
                     successor.iter().for_each(|successor| turns.offer(successor));

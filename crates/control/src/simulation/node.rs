@@ -31,6 +31,7 @@ pub(super) struct Work {
     unvoted: VecDeque<Open>,
     pub catalog_version: u64,
     pub has_loaded: bool,
+    pub is_crowded: bool,
     is_filling: bool,
     /// When a link was first found to carry nothing in this generation.
     broken_since: Option<Duration>,
@@ -85,6 +86,9 @@ impl World {
 
     pub(super) fn follow(&mut self, host: HostId, directive: Directive) -> Checked {
         self.check_directive(host, &directive)?;
+        if let Directive::Open(open, _) = &directive {
+            self.unrest.opened_at.entry(open.time).or_insert(self.now);
+        }
         let work = self.work(host);
         match directive {
             Directive::Prepare(preparation) => {
@@ -105,6 +109,7 @@ impl World {
             Directive::Commit(commit) => {
                 (work.committed, work.since) = (commit.time, commit.since);
                 work.uncommitted.pop_front();
+                work.is_crowded = work.topology.as_ref().is_some_and(|(_, me)| commit.crowded.contains(me));
                 work.catalog_version = commit.catalog.map_or(work.catalog_version, |catalog| catalog.version);
             }
             Directive::Excluded { .. } => work.topology = None,

@@ -18,14 +18,15 @@ pub(super) struct Machine {
     pub send_delay: Duration,
     /// The CPU time of a round.
     pub work: Duration,
-    running_percent: u32,
+    pub running_percent: u32,
     /// How many other threads want each core.
     pub rivals: u32,
     /// How many of its own syncs each one waits behind.
     queued_syncs: u32,
     /// When it was last slow for another reason than its cores.
     pub troubled_at: Option<Duration>,
-    memory: Space,
+    pub memory: Space,
+    pub strain: Option<super::relief::Strain>,
     beat_at: Option<Duration>,
     /// Its disk is taken to sync all the time. This is when it last began to, and how long the sync before took.
     sync_began: Duration,
@@ -42,6 +43,7 @@ impl Default for Machine {
             queued_syncs: 0,
             troubled_at: None,
             memory: Space { used_bytes: GIB, spare_bytes: 2 * GIB },
+            strain: None,
             beat_at: None,
             sync_began: Duration::ZERO,
             sync_took: Duration::ZERO,
@@ -88,16 +90,17 @@ impl World {
             paused += BEAT * machine.rivals;
         }
         let cores_taken_percent = if machine.rivals > 0 { 100 - machine.running_percent } else { 0 };
+        let idle_percent = (100 - cores_taken_percent).saturating_sub(machine.running_percent);
         let figures = Measurements {
             cores_taken_percent,
-            cores_idle_percent: (100 - cores_taken_percent).saturating_sub(machine.running_percent),
+            cores_idle_percent: if bug == Some(Bug::AlwaysIdle) { 50 } else { idle_percent },
             sync_ms: (machine.sync_took.max(syncing_for) / served).as_millis() as u32,
             memory: machine.memory,
             refuses_replicas,
             loaded_shards: self.preload(host),
             ..Measurements::default()
         };
-        let figures = self.with_sizes(host, figures);
+        let figures = self.with_strain(host, self.with_sizes(host, figures));
         self.tell(host, membership::Event::Measured(Sample { figures, paused, syncing_for }))
     }
 
@@ -226,12 +229,12 @@ fn among_hundreds_of_nodes_those_that_return_one_by_one_join_together() {
 
 #[test]
 fn stalls_are_forgiven_while_views_stay_fresh_and_frequent_ones_are_not() {
-    let mut world = loaded(shape(8));
+    let mut world = loaded(shape(8)).with_full_cores();
     world.afflict(5, Trouble::Pauses { for_ms: 800, every_ms: 10_000 });
     for _ in 0..120 {
         assert!(matches!(world.count_during(ms(1_500)), (0, 1..)));
     }
-    let mut world = loaded(shape(8));
+    let mut world = loaded(shape(8)).with_full_cores();
     world.afflict(5, Trouble::Pauses { for_ms: 800, every_ms: 2_500 });
     assert!(world.time_until(|world| !world.is_member(5)) < ms(10_000));
     assert_eq!(world.count_during(ms(300_000)).0, 0);
@@ -376,6 +379,35 @@ fn overload_sheds_no_node_for_its_queues_or_its_cores_but_a_slow_disk_or_link_st
 }
 
 #[test]
+fn an_overloaded_cluster_sits_out_stalled_syncs_and_sheds_a_disk_that_stays_slow() {
+    assert_holds_unless(Bug::UnnoticedOverload, |bug| {
+        let mut world = World { bug, ..loaded(shape(8)) };
+        (0..8).for_each(|host| world.machine(host).work = ms(700));
+        world.run_for(ms(10_000))?;
+        let followers = Vec::from_iter((0..8).filter(|host| world.log.leader != Some(*host)));
+        for (&host, stall_ms) in followers.iter().zip([1_500, 2_000, 4_000].into_iter().cycle()) {
+            world.hosts[host].sync_takes = ms(stall_ms);
+            let during = world.count_during(ms(stall_ms)).0;
+            world.heal();
+            world.end_syncs();
+            if during + world.count_during(ms(3_000)).0 > 0 {
+                return Err(format!("a sync of {stall_ms} ms cost a generation"));
+            }
+        }
+        world.hosts[followers[0]].sync_takes = ms(1_500);
+        assert!(world.time_until(|world| !world.is_member(followers[0])) < ms(8_000));
+
+        // Once the load has fallen, a stall is again worth no more than a death.
+        world.heal();
+        (0..8).for_each(|host| world.machine(host).work = ms(100));
+        world.run_for(ms(60_000))?;
+        world.hosts[followers[1]].sync_takes = ms(4_000);
+        assert!(world.time_until(|world| !world.is_member(followers[1])) < ms(1_600));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_node_whose_link_is_queued_by_its_own_filling_stays_and_goes_if_it_is_still_slow_afterwards() {
     let mut world = loaded(shape(8));
     world.fetching_takes = ms(20_000);
@@ -482,13 +514,19 @@ fn every_promise_holds_when_other_faults_strike_beside_a_straggler() {
 
 #[test]
 fn among_saturated_machines_a_bad_moment_is_forgiven_but_a_lasting_trouble_is_not() {
-    let mut world = loaded(shape(8));
-    (0..8).for_each(|host| (world.machine(host).rivals, world.machine(host).running_percent) = (3, 5));
-    assert_eq!(world.count_during(ms(30_000)).0, 0);
-    world.afflict(5, Trouble::SlowDisk);
-    world.run_for(ms(700)).unwrap();
-    world.hosts[5].sync_takes = ms(3);
-    assert_eq!(world.count_during(ms(8_000)).0, 0);
-    world.afflict(5, Trouble::SlowDisk);
-    assert!(world.time_until(|world| !world.is_member(5)) < ms(3_000));
+    // The first cluster only just keeps the beat. The second misses it by itself, so it is overloaded.
+    for (work_ms, moment_ms, limit_ms) in [(70, 700, 3_000), (100, 3_000, 8_000)] {
+        let mut world = loaded(shape(8));
+        for host in 0..8 {
+            *world.machine(host) = Machine { work: ms(work_ms), rivals: 3, running_percent: 5, ..Machine::default() };
+        }
+        assert_eq!(world.count_during(ms(30_000)).0, 0);
+        world.afflict(5, Trouble::SlowDisk);
+        world.run_for(ms(moment_ms)).unwrap();
+        world.hosts[5].sync_takes = ms(3);
+        assert_eq!(world.count_during(ms(8_000)).0, 0);
+        assert!(world.history.evictions.is_empty());
+        world.afflict(5, Trouble::SlowDisk);
+        assert!(world.time_until(|world| !world.is_member(5)) < ms(limit_ms));
+    }
 }

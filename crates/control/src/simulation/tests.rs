@@ -16,6 +16,8 @@ use crate::message::{CallId, Down, Marks, Message, Read, Request, ToCoordinator,
 use crate::{Edit, Lease, NodeId, Outlook, Topology, Witnessed};
 
 const FOR_EVER: Duration = Duration::from_secs(100_000);
+/// The same seeds must keep every promise, and show each planted bug.
+const SEEDS: u64 = 1000;
 
 /// The lowest seed that breaks a promise with this `symptom`, and how.
 fn first_failure(seeds: Range<u64>, bug: Option<Bug>, symptom: &str) -> Option<(u64, String)> {
@@ -37,7 +39,7 @@ fn first_failure(seeds: Range<u64>, bug: Option<Bug>, symptom: &str) -> Option<(
 /// `DELTRIE_SEEDS=7..8` replays one seed, and `DELTRIE_SEEDS=0..100000` searches further.
 #[test]
 fn every_promise_holds_and_the_cluster_mends_itself_whatever_the_faults() {
-    let seeds = std::env::var("DELTRIE_SEEDS").unwrap_or("0..1000".into());
+    let seeds = std::env::var("DELTRIE_SEEDS").unwrap_or(format!("0..{SEEDS}"));
     let (start, end) = seeds.split_once("..").expect("seeds are given as FIRST..END");
     if let Some((seed, broken)) = first_failure(start.parse().unwrap()..end.parse().unwrap(), None, "") {
         panic!("{}\nseed {seed} {broken}", run(seed, None).0.story.join("\n"));
@@ -65,17 +67,18 @@ fn each_planted_bug_is_caught() {
         (Bug::OneClock, "dragged the time"),
         (Bug::PlansAmongLateTicks, "shards moved while ticks were late"),
         (Bug::HiddenViewLag, "shards moved while views were behind"),
+        (Bug::UnmentionedZone, "is in too few zones"),
         (Bug::CoresAsPauses, "was shed, though it only lacks cores"),
     ];
     for (bug, symptom) in symptoms {
         let (seed, broken) =
-            first_failure(0..5000, Some(bug), symptom).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
+            first_failure(0..SEEDS, Some(bug), symptom).unwrap_or_else(|| panic!("{bug:?} went unnoticed"));
         println!("{bug:?}: seed {seed} {broken}");
     }
 }
 
 pub(super) fn shape(nodes: usize) -> Shape {
-    Shape { nodes, nodes_a_machine: 1, spares: 0, workers: 1, copies: 3, fan_out: 2 }
+    Shape { nodes, nodes_a_machine: 1, zones: 0, spares: 0, workers: 1, copies: 3, fan_out: 2 }
 }
 
 pub(super) fn settled(shape: Shape) -> World {
@@ -209,7 +212,7 @@ fn nodes_that_keep_pausing_for_over_a_second_cost_one_eviction_and_no_more() {
 
 #[test]
 fn nodes_whose_pauses_grow_to_over_a_second_are_never_evicted() {
-    let mut world = settled(shape(8));
+    let mut world = settled(shape(8)).with_full_cores();
     for round in 0..40 {
         world.inflict(Fault::Pause(3 + round % 5, ms(1300.min(700 + 100 * round as u64)))).unwrap();
         assert_eq!(world.count_during(ms(1500)).0, 0);
@@ -218,7 +221,7 @@ fn nodes_whose_pauses_grow_to_over_a_second_are_never_evicted() {
 
 #[test]
 fn a_coordinator_that_was_starved_itself_is_more_patient() {
-    let mut world = settled(shape(8));
+    let mut world = settled(shape(8)).with_full_cores();
     world.inflict(Fault::Pause(world.log.leader.unwrap(), ms(700))).unwrap();
     world.run_for(ms(1000)).unwrap();
     world.inflict(Fault::Pause(7, ms(1300))).unwrap();

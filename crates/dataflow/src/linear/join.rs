@@ -95,7 +95,7 @@ impl Join<'_> {
         let (changed_filter, probed_filter) = if changed_is_left { (left, right) } else { (right, left) };
         let term = Arc::new(Term {
             probed,
-            others: others.project(probed_columns),
+            others: others.project_net(probed_columns),
             key_columns: keys,
             layout,
             changed_filters: [key, changed_filter].into_iter().filter(|filter| !filter.is_empty()).collect(),

@@ -139,6 +139,9 @@ impl Exact {
     }
 
     pub fn to_i256(&self) -> Option<i256> {
+        if self.large.is_none() && self.exponent == 0 {
+            return Some(i256::from_i128(self.small));
+        }
         let sum = self.normal();
         let whole = sum.mantissa << u32::try_from(sum.exponent).ok()?;
         let mut bytes = [if whole.sign() == Sign::Minus { 0xff } else { 0 }; 32];

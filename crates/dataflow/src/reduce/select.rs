@@ -64,7 +64,7 @@ pub(super) async fn reduce(
 ) -> Result<()> {
     let histories = Histories::of(whole, key_columns, &mut out.meter).await?;
     match reducer {
-        Reducer::Top(top) => top::reduce(top, histories, span, out).await,
+        Reducer::Top(top) | Reducer::Winners(top) => top::reduce(top, histories, span, out).await,
         Reducer::Concatenate(_) => concatenate::reduce(histories, span, out).await,
         Reducer::Pick(_, picks) => pick::reduce(picks, histories, span, out).await,
         Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive | Reducer::Window(_) => {

@@ -106,6 +106,11 @@ impl Meter {
         self.held_bytes -= bytes;
     }
 
+    /// Says that all has been released but `bytes`.
+    pub fn hold_only(&mut self, bytes: usize) {
+        self.held_bytes = bytes;
+    }
+
     #[cold]
     fn report(&mut self) {
         let mut cost = self.cost.lock();

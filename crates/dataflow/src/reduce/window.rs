@@ -14,19 +14,20 @@ mod partial;
 mod reach;
 mod results;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
-use trace::{Batch, KeyCursor, Read, Seeker, Snapshot, Targets, Towards, Updates};
+use repr::Time;
+use trace::{Batch, Chunk, KeyCursor, Read, Seeker, Snapshot, Targets, Towards, Updates};
 
-use super::FUEL_PER_UPDATE;
 use super::keys::{Groups, Whole, continues};
-use super::outputs::Outputs;
+use super::outputs::{Destination, Output, Outputs};
 use super::portions::Position;
 use super::task::Meter;
+use super::{FUEL_PER_UPDATE, Room};
 use crate::fault::{Fault, Result};
-use crate::part::Part;
 use crate::probed::Probed;
+use crate::round::MergeBuffer;
 use crate::sorter::size_bytes;
 use crate::span::Span;
 use crate::window::Window;
@@ -52,21 +53,59 @@ pub(super) struct Spines {
     pub output: Probed,
 }
 
-pub(super) async fn reduce(window: Window, spines: Spines, span: Span, mut out: Outputs) -> Result<Vec<(Part, Batch)>> {
+pub(super) async fn reduce(window: Window, spines: Spines, span: Span, room: Room, mut meter: Meter) -> Result<Batch> {
+    let schema = spines.output.all.schema();
+    let mut made = MergeBuffer::new(schema).spilling(room.spillway.clone());
+    for part in parts_of(span, &spines.changes, room.sorted_bytes) {
+        let output = spines.output.clone().plus(Snapshot::of(schema, made.batches()));
+        let rows = Destination::Spine(Box::new(Output::new(schema).within(room.clone())));
+        let mut out = Outputs { meter, rows, state: None };
+        reduce_part(&window, &spines, output, part, &mut out).await?;
+        let Outputs { meter: back, rows: Destination::Spine(rows), .. } = out else { unreachable!("it was made so") };
+        meter = back;
+        made.push(rows.finish(&mut meter).await?);
+        while made.work() {
+            meter.spend_step().await;
+        }
+        meter.hold_only(made.size_bytes());
+    }
+    loop {
+        match made.close() {
+            Some(batch) => return Ok(batch),
+            None => meter.spend_step().await,
+        }
+    }
+}
+
+/// A stretch keeps the rows that were a partition's last at each time that it replays. So a span is cut into parts with so few times
+/// that one of the widest rows for each takes about `max_bytes`. Ordinary rows need no cut.
+fn parts_of(span: Span, changes: &Batch, max_bytes: usize) -> Vec<Span> {
+    let row_bytes = changes.chunks().iter().map(|chunk| chunk.size_bytes() / chunk.len()).max().unwrap_or(0);
+    let is_inside = |time: &Time| Some(*time) > span.lower && (span.floor..span.upper).contains(time);
+    let times = BTreeSet::from_iter(changes.chunks().iter().map(Chunk::max_time).filter(is_inside));
+    let times_a_part = (max_bytes / row_bytes.max(1)).max(1);
+    let uppers = times.into_iter().skip(times_a_part - 1).step_by(times_a_part).chain([span.upper]);
+    let mut lower = span.lower;
+    uppers.map(|upper| Span { lower: lower.replace(upper), floor: span.floor, upper }).collect()
+}
+
+/// `output` is complete up to the start of `span`.
+async fn reduce_part(window: &Window, spines: &Spines, output: Probed, span: Span, out: &mut Outputs) -> Result<()> {
     let changes = Snapshot::of(spines.changes.schema(), [spines.changes.clone()]);
     let key_columns = changes.schema().key().len();
+    let in_span = Read { after: span.lower, through: span.upper, ..Read::all() };
     let history = |lower| spines.input.seeker(Read::history(lower, span.upper));
     let mut reducer = WindowReducer {
-        window: &window,
-        reach: &Reach::of(&window),
+        window,
+        reach: &Reach::of(window),
         span,
         key_columns,
-        changes: changes.seeker(Read::all()),
-        input: span.lower.map_or_else(|| changes.seeker(Read::all()), history),
-        output: spines.output.seeker(Read::contents(span.lower.unwrap_or_default())),
+        changes: changes.seeker(in_span.clone()),
+        input: span.lower.map_or_else(|| changes.seeker(in_span.clone()), history),
+        output: output.seeker(Read::contents(span.lower.unwrap_or_default())),
     };
     let mut last: Option<Updates> = None;
-    for portion in changes.read(Read::all()) {
+    for portion in changes.read(in_span) {
         let portion = portion?;
         out.meter.await_reads().await;
         out.meter.spend(portion.len().max(SEEK_FUEL)).await;
@@ -77,11 +116,11 @@ pub(super) async fn reduce(window: Window, spines: Spines, span: Span, mut out: 
         let changed = Groups::of(last.insert(portion).clone(), key_columns)?;
         let keys = &changed.ranges[usize::from(was_reduced)..];
         let firsts = changed.updates.take(&UInt32Array::from_iter_values(keys.iter().map(|key| key.start as u32)))?;
-        reducer.reduce_keys(&firsts, &Vec::from_iter(keys.iter().map(|key| key.len())), &mut out).await?;
+        reducer.reduce_keys(&firsts, &Vec::from_iter(keys.iter().map(|key| key.len())), out).await?;
     }
     spines.input.note_skipped(reducer.input.skipped_updates());
     spines.output.note_skipped(reducer.output.skipped_updates());
-    out.finish().await
+    Ok(())
 }
 
 struct WindowReducer<'a> {

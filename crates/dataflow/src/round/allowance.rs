@@ -32,8 +32,14 @@ const STAGE_TIME: Duration = Duration::from_millis(2);
 const RECOVERY_FACTOR: usize = 16;
 
 /// The time that counts as so many rows.
-pub(crate) fn time_for(updates: usize) -> Duration {
+fn time_for(updates: usize) -> Duration {
     TIME_PER_UPDATE.saturating_mul(updates.try_into().unwrap_or(u32::MAX))
+}
+
+/// The time that so many rows are worth, given that `base_allowance` lasts a period. Where tests lower that, a row stands for many.
+pub(crate) fn time_worth(updates: usize, base_allowance: usize) -> Duration {
+    let base_time = time_for(base_allowance.max(1));
+    time_for(updates).mul_f64(MIN_PERIOD.div_duration_f64(base_time).max(1.0))
 }
 
 /// What a member's time is charged to.

@@ -9,7 +9,7 @@ use crate::round::StageSummary;
 use crate::saved::SpineId;
 
 /// Deriving views from so many updates takes a few milliseconds, which is less than an exchange among many machines.
-const SMALL_INPUT_UPDATES: usize = 16_000;
+pub const SMALL_INPUT_UPDATES: usize = 16_000;
 /// Beyond that, no worker should admit more than this many times what another owns.
 const MAX_ADMITTED_PER_OWNED: usize = 2;
 

@@ -34,8 +34,9 @@ const MERGING_MS: u64 = 10_000;
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
 /// That is, unless its rows are larger than this on average.
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
-/// A pass is sized by the one before it, so it may come to this many times what was meant.
-const MAX_PASS_FACTOR: usize = 4;
+/// A pass that spills as it should holds up to this many times the work's size: one and a half each in what waits and what is
+/// being merged, of its input and again of its output, and two in the rows that it reads and sorts.
+const MAX_PASS_FACTOR: usize = 8;
 /// Work is not cut finer than so many of the tables' rows, however large those are.
 const MIN_WORK_ROWS: usize = 12;
 
@@ -92,8 +93,14 @@ pub(super) fn shed<'a>(
         let is_ordinary = own_rows <= MAX_ROWS_A_TABLE_ROW * table_rows && bytes <= MAX_ORDINARY_ROW_BYTES * own_rows;
         is_ordinary && !is_acute && !is_new(id)
     };
-    // However large a view is, what it has on disk is not what fills the node.
-    let in_memory = |id: ArrangementId| arrangements[id].stats().resident_bytes + unfinished(id);
+    // However large a view is, what it has on disk is not what fills the node. Nor is what waits for its turn to go there, since
+    // a worker that outruns the disk is made to wait.
+    let max_cold_bytes = arrangements.max_cold_bytes();
+    let in_memory = |id: ArrangementId| {
+        let stats = arrangements[id].stats();
+        let is_bound_for_disk = can_spill && !is_acute && stats.cold_bytes < max_cold_bytes;
+        stats.resident_bytes - if is_bound_for_disk { stats.spillable_bytes } else { 0 } + unfinished(id)
+    };
     let fills_memory = |bytes: usize| !can_spill || bytes > new_bytes;
     let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
         let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(new_bytes) };

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use trace::{Batch, Read, Schema, Snapshot};
 
 use super::Worker;
+use super::derive::{SpineChanges, SpineName};
 use super::image::{ArrangementImage, Image, SavedView, SavedViews};
 use crate::layout::Layout;
 use crate::part::Part;
@@ -220,6 +221,29 @@ impl Tail {
             segments.push_back(segment);
         }
         ends
+    }
+
+    /// Those of each spine, as far as its segments follow one another with no overlap.
+    pub fn changes(&self) -> Vec<(SpineName, SpineChanges)> {
+        let mut all = Vec::new();
+        for (id, segments) in &self.views {
+            let Some(first) = segments.front() else { continue };
+            let mut through = first.after;
+            let goes_on = |segment: &&TailSegment| {
+                through = if segment.after == through { segment.end.time() } else { return false };
+                true
+            };
+            let segments = Vec::from_iter(segments.iter().take_while(goes_on));
+            for part in (0..=u8::MAX).map(Part).take(first.parts.len()) {
+                let batches = segments.iter().filter_map(|segment| {
+                    let chunks = segment.parts.get(part.index()).filter(|chunks| !chunks.is_empty())?;
+                    Some((segment.end.time(), chunks.clone()))
+                });
+                let changes = SpineChanges { after: first.after, through, batches: batches.collect() };
+                all.push((SpineName::new(*id, part), changes));
+            }
+        }
+        all
     }
 
     /// What it adds to a `saved` view, whose spines have `schemas`, without passing `start`.

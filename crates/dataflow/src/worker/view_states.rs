@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use repr::Time;
 
-use crate::round::{Round, StageSummary, time_for};
+use crate::round::{Round, StageSummary, time_worth};
 use crate::shards::{Arrangements, ViewState};
 
 /// Beyond its base allowance, a view may read this many rows for each update that the busiest worker admitted.
@@ -26,7 +26,7 @@ pub(super) fn allow(tick: &mut Round, input_updates: usize, base_allowance: usiz
 
 /// What a view may take to catch up with so much input, and still be an ordinary one. It is what a tick allows it.
 pub(super) fn earned_time(input_updates: usize, base_allowance: usize) -> Duration {
-    time_for(input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance))
+    time_worth(input_updates.saturating_mul(ALLOWANCE_PER_INPUT).saturating_add(base_allowance), base_allowance)
 }
 
 /// Gives a tick its views, once its first stage has brought `stage_summary`.

@@ -10,7 +10,7 @@ mod views;
 use dataflow::Tuning;
 use recursions::RECURSIVE_VIEWS;
 use simulation::{Outcome, Seen, Simulation, Storm, Weather};
-use views::{KEY_KEEPING_VIEWS, SLICED_VIEWS, VIEWS, View};
+use views::{KEY_KEEPING_VIEWS, SLICED_VIEWS, TEXT_VIEWS, VIEWS, View, WIDE_JOIN_VIEWS, WINNING_VIEWS};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -83,6 +83,21 @@ fn feverish(tuning: Tuning) -> Tuning {
 fn views_are_right_while_keys_are_spread_and_gathered() {
     let seen = run(Weather { failures: false, absences: false, new_views: false, tuning: feverish(Tuning::default()) });
     assert!(seen.spread > 0 && seen.gathered > 0 && seen.spread_in_tables > 0);
+}
+
+#[test]
+fn winners_are_right_through_failures_new_views_lagging_and_hot_keys() {
+    for (absences, tuning) in [(false, tight()), (true, feverish(tight()))] {
+        let seen = run_with(WINNING_VIEWS, Weather { failures: true, absences, new_views: true, tuning });
+        assert!(seen.restored_views > 0 && seen.lagging > 0);
+    }
+}
+
+#[test]
+fn joins_that_skip_columns_are_right_through_failures_hot_keys_and_lagging() {
+    let tuning = feverish(Tuning { allowance_updates: 4_500, ..Tuning::default() });
+    let seen = run_with(WIDE_JOIN_VIEWS, Weather { failures: true, absences: false, new_views: true, tuning });
+    assert!(seen.spread > 0 && seen.lagging > 0);
 }
 
 #[test]
@@ -260,5 +275,12 @@ fn sliced_and_idle_views_stay_right_through_failures_new_views_pauses_lagging_an
     for tuning in [feverish(Tuning { allowance_updates: 1_500, ..Tuning::default() }), feverish(Tuning::default())] {
         let seen = run_with(SLICED_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
         assert!(seen.lagging > 0 && seen.spread > 0 && seen.paused > 0);
+    }
+}
+
+#[test]
+fn views_that_keep_long_texts_equal_recomputation_through_failures_and_hot_keys() {
+    for tuning in [tight(), feverish(Tuning::default())] {
+        run_with(TEXT_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
     }
 }

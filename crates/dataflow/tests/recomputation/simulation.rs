@@ -19,7 +19,7 @@ use trace::{Batch, Read, Updates};
 
 pub use storms::{Outcome, Storm};
 
-use crate::views::{BOUNDS, Bag, FACTS, LATEST, Row, View, World, bag, tables};
+use crate::views::{BOUNDS, Bag, EVENTS, FACTS, LATEST, Row, View, World, bag, tables};
 
 /// The radices of the hops between nodes, and each node's workers.
 const SHAPES: &[(&[u32], &[u32])] = &[
@@ -330,6 +330,11 @@ impl<'a> Simulation<'a> {
                 let group = if value(2) == Some(0) { Some((self.clock / 900 % 6) as i64) } else { value(6) };
                 vec![value(12), group, if value(150) == Some(0) { Some(i64::MAX - 3) } else { value(5) }]
             }
+            // One key is hot, and amounts rise, so that winners go on changing.
+            EVENTS => {
+                let id = if value(2) == Some(0) { Some(0) } else { value(12) };
+                vec![id, value(4), value(5).map(|amount| amount + (self.clock / 300) as i64)]
+            }
             BOUNDS => vec![value(6), value(6)],
             _ => vec![value(14).map(|id| id * 4), if value(30) == Some(0) { Some(0) } else { value(5).map(|v| v + 1) }],
         }
@@ -351,7 +356,8 @@ impl<'a> Simulation<'a> {
         for &producer in producers {
             let mut ordinal = 0;
             while self.random.random_bool(0.6) {
-                let table = *[FACTS, FACTS, BOUNDS, LATEST].choose(&mut self.random).unwrap();
+                let facts = if self.definitions[0].name == "events" { EVENTS } else { FACTS };
+                let table = *[facts, facts, BOUNDS, LATEST].choose(&mut self.random).unwrap();
                 let rows: Vec<_> = (0..self.random.random_range(1..9)).map(|_| self.write(table, &mut world)).collect();
                 let input =
                     Input { table, updates: updates(&rows), presorted: None, producer: producer.into(), ordinal };
@@ -369,6 +375,9 @@ impl<'a> Simulation<'a> {
             world.latest.retain(|old, _| old[0] != row[0]);
             world.latest.extend((diff > 0).then(|| (row.clone(), 1)));
             return (row, diff);
+        } else if table == EVENTS {
+            *world.events.entry(row.clone()).or_default() += diff.abs();
+            return (row, diff.abs());
         }
         let rows = if table == FACTS { &mut world.facts } else { &mut world.bounds };
         if let Some((old, count)) = rows.iter().choose(&mut self.random).filter(|_| self.random.random_bool(0.4)) {

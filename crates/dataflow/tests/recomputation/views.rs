@@ -1,6 +1,8 @@
-//! Three tables and views that use every operator, each with its answer written in plain Rust.
+//! Four tables and views that use every operator, each with its answer written in plain Rust.
 
 mod sliced;
+mod texts;
+mod winners;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,8 @@ use repr::ArrangementId;
 use trace::{ColumnOrder, Schema};
 
 pub use sliced::SLICED_VIEWS;
+pub use texts::TEXT_VIEWS;
+pub use winners::WINNING_VIEWS;
 
 pub type Row = Vec<Option<i64>>;
 pub type Bag = BTreeMap<Row, i64>;
@@ -25,6 +29,8 @@ pub const FACTS: ArrangementId = ArrangementId(1);
 pub const BOUNDS: ArrangementId = ArrangementId(2);
 /// `(id; value)`, an upsert table.
 pub const LATEST: ArrangementId = ArrangementId(3);
+/// As [`FACTS`], but no row is ever retracted. It has rows only beside [`WINNING_VIEWS`].
+pub const EVENTS: ArrangementId = ArrangementId(4);
 
 /// The tables at one time.
 #[derive(Clone, Default)]
@@ -33,6 +39,7 @@ pub struct World {
     pub facts: Bag,
     pub bounds: Bag,
     pub latest: Bag,
+    pub events: Bag,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +59,8 @@ pub fn tables() -> Plan {
     plan.add_table(FACTS, schema(2)).unwrap();
     plan.add_table(BOUNDS, schema(1)).unwrap();
     plan.add_upsert_table(LATEST, schema(1)).unwrap();
+    plan.add_table(EVENTS, schema(2)).unwrap();
+    plan.set_only_grows(EVENTS, true);
     plan
 }
 
@@ -329,6 +338,37 @@ fn bounded(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
 
 fn expected_bounded(world: &World) -> Bag {
     join(&project(&world.facts, &[1, 0, 2]), &world.bounds)
+}
+
+/// Joins that want so few columns of a side that its probes leave the others packed.
+pub const WIDE_JOIN_VIEWS: &[View] = &[
+    View { name: "facts", add: |_| Ok(FACTS), answer: |world| Some(world.facts.clone()) },
+    View { name: "quotients", add: quotients, answer: expected_quotients },
+    View {
+        name: "one column of a wide side",
+        add: |plan| {
+            let wide = wide_by_group(plan)?;
+            plan.derive(plan.join(wide, BOUNDS)?.project([4, 5])?, 1, None)
+        },
+        answer: |world| Some(project(&join(&project(&world.facts, &[1, 2]), &world.bounds), &[1, 2])),
+    },
+    View {
+        name: "one column of each of two, filtered",
+        add: |plan| {
+            let wide = wide_by_group(plan)?;
+            plan.derive(plan.join(wide, wide)?.filter(binary(0, Operator::Lt, 1))?.project([0, 8])?, 1, None)
+        },
+        answer: |world| {
+            let mut pairs = join(&project(&world.facts, &[1, 0]), &project(&world.facts, &[1, 2]));
+            pairs.retain(|row, _| row[0].is_some() && row[0] < row[1]);
+            Some(project(&pairs, &[0, 2]))
+        },
+    },
+];
+
+/// `(group; id, id, amount, amount)`
+fn wide_by_group(plan: &mut Plan) -> Result<ArrangementId, PlanError> {
+    plan.derive(plan.get(FACTS)?.project([1, 0, 0, 2, 2])?, 1, None)
 }
 
 /// Views whose last stages, and some before, move no row from one worker to another.

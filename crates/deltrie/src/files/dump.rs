@@ -124,6 +124,13 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let before = definitions(&mut client).await?;
     let proof = prove(&mut client).await;
     let (holder, time) = hold_time(&client).await?;
+    // The cluster may be of a release that has none.
+    let may_have_one = |it: &&Definition| it.is_table && it.sql.to_ascii_lowercase().contains("watermark");
+    let event_times =
+        match before.iter().filter(may_have_one).flat_map(Definition::table).any(|it| it.watermark.is_some()) {
+            true => client.act_anywhere("event times", time.into()).await.context("cannot read the watermarks")?.pop(),
+            false => None,
+        };
 
     let dump = async |(index, mut relation): (usize, Definition)| {
         if !relation.is_table {
@@ -147,7 +154,7 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     };
     let dumps = stream::iter(before.iter().cloned().enumerate()).map(dump).buffered(MAX_TABLES_AT_ONCE);
     let reading = async {
-        let producers = client.dump_producers(time).await.context("cannot list the producers")?;
+        let producers = client.dump_producers(time, true).await.context("cannot begin the dump")?;
         anyhow::Ok((producers, dumps.try_collect::<Vec<_>>().await?))
     };
     let (mut producers, mut relations) = tokio::select! {
@@ -179,8 +186,16 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         checksums.insert(file.clone(), checksum(&dir.join(file))?);
     }
     let version = proof.as_ref().ok().map(|proof| proof.version);
-    let manifest =
-        Manifest { format: Manifest::FORMAT, time, version, relations, checksums, producers: Some(producers), lacks };
+    let manifest = Manifest {
+        format: Manifest::FORMAT,
+        time,
+        version,
+        relations,
+        checksums,
+        producers: Some(producers),
+        event_times,
+        lacks,
+    };
     serde_json::to_writer_pretty(draft.file(), &manifest)?;
     draft.publish()?;
     bar.finish_and_clear();

@@ -79,6 +79,9 @@ struct Manifest {
     checksums: BTreeMap<String, String>,
     /// Each producer's last number at `time`, but for those of loads. Older dumps don't say.
     producers: Option<BTreeMap<String, u64>>,
+    /// The tables' watermarks at `time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    event_times: Option<serde_json::Value>,
     /// What the cluster had that no dump holds, in words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lacks: Vec<String>,

@@ -36,6 +36,8 @@ pub struct Contents<'a> {
     pub version: Option<Version>,
     /// Each producer's last number.
     pub numbers: BTreeMap<String, u64>,
+    /// The tables' watermarks, as the cluster gave them.
+    pub event_times: Option<serde_json::Value>,
     /// The user's word that the later batches of those that are ahead went to other tables.
     pub keeps_producers: bool,
     /// Tells the producers that bring these rows from those of any other restore.
@@ -76,7 +78,7 @@ pub fn require_version(saved: Option<Version>, own: Version) -> Result<()> {
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
-    let Contents { relations, version, numbers, keeps_producers, identity, ref source } = contents;
+    let Contents { relations, version, numbers, event_times, keeps_producers, identity, ref source } = contents;
     let noun = source.noun();
     for Definition { name, .. } in relations.iter().filter(|relation| relation.is_set_aside) {
         remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
@@ -258,6 +260,10 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     }
     restored.has_all_rows = restored.missing.is_empty();
     if restored.has_all_rows {
+        // Any sooner, the restored rows would be late. Any later, a producer's late rows would not be.
+        if let Some(times) = event_times {
+            client.act_anywhere("restore event times", times).await.context("cannot restore the watermarks")?;
+        }
         let receipt = restore.receipt(if was_read_back { &loads } else { &read_back });
         set_numbers(&mut client, &[(receipt, 1)].into(), true).await.context(PRODUCERS_FAILED)?;
         set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;

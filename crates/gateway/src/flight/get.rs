@@ -214,6 +214,7 @@ fn subscription(
             Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#))?;
             return;
         };
+        let node = frontend.node.clone();
         let request = subscription::Request {
             session: frontend.session.clone(),
             frontend,
@@ -234,9 +235,9 @@ fn subscription(
         let (mut encoder, schema) = Encoder::new(&schema.as_ref().clone().with_metadata(metadata));
         yield schema;
         while let Some(change) = budget.clone().govern(changes.next()).await.transpose()? {
-            let time = change.time;
+            let (time, crowding) = (change.time, super::crowding(&node));
             let metadata = |last| match change.complete && last {
-                true => format!(r#"{{"time": {}, "complete": true, "token": "{}"}}"#, time.0, origin.token(time)),
+                true => format!(r#"{{"time": {}, "complete": true, "token": "{}"{crowding}}}"#, time.0, origin.token(time)),
                 false => format!(r#"{{"time": {}, "complete": false}}"#, time.0),
             };
             for message in encoder.encode(&change.rows, metadata)? {

@@ -23,8 +23,13 @@ pub async fn dump(frontend: &Frontend, body: &[u8]) -> Result<impl Iterator<Item
     #[derive(Deserialize)]
     struct Body {
         as_of: u64,
+        #[serde(default)]
+        with_tables: bool,
     }
-    let Body { as_of } = from_json("the action's body", body)?;
+    let Body { as_of, with_tables } = from_json("the action's body", body)?;
+    if with_tables {
+        frontend.node.catalog().await?.check_sources_whole(|_| true, Time(as_of))?;
+    }
     let mut numbers = frontend.node.last_numbers(Time(as_of)).await?;
     // A dump has a source's tables, and not the source.
     numbers.retain(|name, _| !name.ends_with(node::POSITION_SUFFIX));

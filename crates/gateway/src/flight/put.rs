@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
-use super::{from_json, invalid};
+use super::{crowding, from_json, invalid};
 use crate::listener::{Passage, within_bursts};
 use target::{LaterNames, Target};
 
@@ -87,7 +87,7 @@ pub fn acknowledgements(
             let later = (!later_names.is_empty()).then(|| format!(r#", "later_names": {}"#, json!(later_names)));
             let later = later.unwrap_or_default();
             let instance = instance.map(|it| format!(r#", "instance": {it}"#)).unwrap_or_default();
-            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}{later}{instance}}}"#, time.0);
+            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}{later}{instance}{}}}"#, time.0, crowding(&node));
             yield PutResult { app_metadata: metadata.into() };
         }
         reader.await.map_err(Error::internal)?;

@@ -16,7 +16,7 @@ use sql::Connector;
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 type Labels = Vec<(&'static str, String)>;
 
-const CLUSTER: [Metric<Status>; 7] = [
+const CLUSTER: [Metric<Status>; 8] = [
     ("shards_moving", Gauge, "Shards on their way to other nodes", |status| status.shards_moving as f64),
     ("taking_writes", Gauge, "1 if it is ready, and has the room and the machines", |status| {
         u8::from(status.ready && status.waiting.is_none()).into()
@@ -25,6 +25,7 @@ const CLUSTER: [Metric<Status>; 7] = [
     ("committed_time_seconds", Gauge, "The last committed time", |status| status.time as f64 / 1e3),
     ("generation", Gauge, "Rises with each change of members or owners", |status| status.generation as f64),
     ("shards_short_of_copies", Gauge, "Shards with too few copies", |status| status.shards_short_of_copies as f64),
+    ("shards_in_one_zone", Gauge, "Shards that one zone has all copies of", |status| status.shards_in_one_zone as f64),
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 

@@ -66,7 +66,7 @@ impl Connection {
         match &parsed.statement {
             None
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
-            Some(Statement::Connector(_)) => {}
+            Some(Statement::Connector(change)) => schema = super::connectors::schema_of(change),
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
             Some(Statement::ExplainAnalyze(query)) => {
                 if let Statement::Query(_) = **query {
@@ -150,7 +150,7 @@ impl Connection {
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
             }
-            Statement::Connector(change) => self.change_connector(change).await.map(|()| Outcome::Done(change.tag())),
+            Statement::Connector(change) => Box::pin(self.change_connector(change)).await,
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }

@@ -40,7 +40,7 @@ pub struct Wait {
 }
 
 /// The longest first. `others` are the milliseconds that were spent outside the tick.
-pub(super) fn named(path: &CriticalPath, members: &[Address], others: [(Awaited, f64); 2]) -> Arc<[Wait]> {
+pub(super) fn named(path: &CriticalPath, members: &[Address], others: [(Awaited, f64); 3]) -> Arc<[Wait]> {
     let name = |node: Option<u32>| Some(members.get(node? as usize)?.to_string());
     let legs = path.legs().map(|(wait, length)| {
         let cause = match wait.cause {

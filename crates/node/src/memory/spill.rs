@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
+use control::{CostlyRows, TableFilter};
 use dataflow::{MoveLimits, Residence, UpsertTable, Worker};
 use parking_lot::RwLock;
 use repr::ArrangementId;
@@ -36,6 +37,8 @@ const MAX_TO_MIN_MOVE: u64 = 32;
 /// Weighing visits every run, so it is frequent only where it may lead to a move.
 const BUSY_WEIGHING_PERIOD: Duration = Duration::from_millis(5);
 const CALM_WEIGHING_PERIOD: Duration = Duration::from_millis(500);
+/// The votes name the tables that have wider rows than this.
+pub const NARROW_ROW_BYTES: usize = 1 << 10;
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const MAX_WAIT_FOR_LOAN: Duration = Duration::from_secs(3);
 
@@ -95,9 +98,10 @@ impl Spill {
         let cache_bytes = simulated_budget_bytes().unwrap_or(memory.usable_bytes()) / CACHE_SHARE;
         let readers = IoPool::new("disk reader", READ_THREADS.max(2 * workers));
         let movers = IoPool::new("disk writer", workers + 1);
+        let (for_cache, for_scratch) = (readers.clone(), movers.clone());
         Arc::new(Self {
-            cache: Arc::new(ChunkCache::new(cache_bytes, readers.spawner())),
-            scratch: Scratch::open(folder, movers.spawner()),
+            cache: Arc::new(ChunkCache::new(cache_bytes, move |jobs| for_cache.spawn(jobs))),
+            scratch: Scratch::open(folder, move |job| for_scratch.spawn([job])),
             have_lost_chunks: AtomicBool::new(false),
             memory,
             store,
@@ -125,6 +129,21 @@ impl Spill {
     /// Each worker's part of an upsert table, a moment ago.
     pub fn upsert_table(&self, id: ArrangementId) -> impl Iterator<Item = UpsertTable> {
         self.weights.iter().filter_map(move |weight| weight.upsert_tables.read().get(&id).copied())
+    }
+
+    /// What this node's workers have, a moment ago.
+    pub fn costly_rows(&self) -> CostlyRows {
+        let mut all = CostlyRows::default();
+        for weight in &self.weights {
+            for (&id, table) in weight.upsert_tables.read().iter() {
+                all.merge(CostlyRows {
+                    cold_tables: TableFilter::from_iter((table.cold_bytes > 0).then_some(id)),
+                    wide_tables: TableFilter::from_iter((table.widest_row_bytes > NARROW_ROW_BYTES).then_some(id)),
+                    widest_row_bytes: table.widest_row_bytes as u64,
+                });
+            }
+        }
+        all
     }
 
     fn resident_bytes(&self) -> u64 {
@@ -402,14 +421,14 @@ impl Mover {
             _ => planned.to_disk(&spill.cache, spill.probe_aids(), |chunks| spill.write(chunks)),
         };
         let wake_worker = self.wake_worker.clone();
-        self.spill.movers.spawn(Box::new(move || {
+        self.spill.movers.spawn([Box::new(move || {
             // A chunk that is unreadable has been reported by its source.
             match catch_unwind(AssertUnwindSafe(carry_out)) {
                 Ok(outcome) => _ = reply.send(outcome),
                 Err(_) => drop(reply),
             }
             wake_worker();
-        }));
+        }) as trace::Job]);
     }
 }
 

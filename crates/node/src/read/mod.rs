@@ -52,7 +52,7 @@ use crate::workers::Workers;
 /// This node's readers, and its answers to those of other nodes.
 pub(crate) struct Serving {
     core: Arc<Core>,
-    network: Network,
+    pub(crate) network: Network,
     pub workers: Arc<Workers>,
     memory: Arc<Memory>,
     /// Bounds the threads that read rows, each of which has buffers of its own.

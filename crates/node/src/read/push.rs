@@ -227,7 +227,8 @@ impl Serving {
             () = feeds.until_unannounced() => {}
             () = self.push.outbox.until_listened_to(local.topology.generation) => {}
         }
-        let mut links = Links::new(self, local, shape(members));
+        let shape = shape(members).sparing(local.topology.light_members().iter().map(|node| node.0));
+        let mut links = Links::new(self, local, shape);
         let mut standing = Standing::new(members, (self.memory.limit_bytes() / INTERESTS_SHARE) as usize);
         let mut reach = Reach::default();
         loop {

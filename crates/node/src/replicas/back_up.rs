@@ -130,7 +130,7 @@ async fn next_checkpoint(core: &Replication) -> Result<(Time, Arc<Catalog>)> {
         let begun = core.until(|progress| progress.checkpoints.target > before.committed);
         if let Ok(after) = tokio::time::timeout(PERIOD, begun).await
             && after.committed >= after.checkpoints.target
-            && after.catalog.only_advances_sequences(&before.catalog)
+            && after.catalog.only_advances(&before.catalog)
         {
             return Ok((after.checkpoints.target, after.catalog));
         }

@@ -9,16 +9,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use control::{Checkpoints, Shard};
-use dataflow::{Image, SavedViews, SnapshotPlan};
+use dataflow::{Image, Recipe, SavedViews, SnapshotPlan};
 use exchange::Build;
 use futures::future::join_all;
 use repr::{ArrangementId, HashRange, Time};
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT, WrittenSection};
 use trace::{Chunk, Compaction};
 
+use super::gaps::{Gap, Section};
 use super::schedule::{self, Disks, OwnedShard};
-use super::spread::keep_pace;
+use super::spread::{Work, keep_pace};
 use super::supply::pages;
+use super::tails::MAX_CHANGED_BYTES_PER_MS;
 use super::{NetSize, NoRoom, Replication};
 use crate::core::{LocalTopology, blocking};
 use crate::memory::{Mark, turns};
@@ -32,6 +34,8 @@ const TAKEOVER_POLL: Duration = Duration::from_millis(50);
 const OUTRUN_PERIOD: Duration = Duration::from_secs(10);
 /// A section ends only with a page, so pages are a small part of one.
 const PAGE_BYTES: usize = 256 << 10;
+/// About two milliseconds of merging, which is worth a change of threads.
+const STEP_BYTES: u64 = 1 << 20;
 /// For each worker. It is as much as a checkpoint's increments, and replicas are seldom a whole checkpoint behind.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// On a small node they take only a few percent of the limit.
@@ -99,10 +103,11 @@ pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_
     }
 }
 
-/// Work that has outlasted a generation leaves the cores to the takeover that begins the next.
-async fn give_way_to_entry(core: &Replication) {
+/// To late ticks. Work that has outlasted a generation also leaves the cores to the takeover that begins the next.
+async fn give_way(core: &Replication) {
     let deadline = core.keeping.lock().entered + MAX_TAKEOVER_WAIT;
     _ = tokio::time::timeout_at(deadline.into(), core.until(super::keeper::has_committed)).await;
+    core.give_way_to_ticks().await;
 }
 
 /// Writes whichever snapshots of the target this node's shards lack. One that fails is left out.
@@ -111,28 +116,49 @@ pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology,
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
         let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
         let bases = schedule::choose_bases(&shards, disks(core, local_topology));
-        let bytes = |it: &OwnedShard| {
-            let copies = local_topology.topology.shard_at(it.range.first).copies.len() as u64;
-            copies * if bases.contains(&it.range) { it.size.base_bytes } else { it.size.increment_bytes }
+        let bytes = |bases: &[HashRange]| {
+            let of_shard = |it: &OwnedShard| {
+                let copies = local_topology.topology.shard_at(it.range.first).copies.len() as u64;
+                copies * if bases.contains(&it.range) { it.size.base_bytes } else { it.size.increment_bytes }
+            };
+            shards.iter().map(of_shard).sum()
         };
         {
             let keeping = &mut *core.keeping.lock();
-            keeping.spread.expect(worker, shards.iter().map(bytes).sum());
+            let max_stretches = schedule::max_stretches(&shards);
+            keeping.spread.expect(worker, Work { bytes: bytes(&bases), increment_bytes: bytes(&[]), max_stretches });
             keeping.saved_live_bytes.insert(worker, schedule::live_bytes(&shards));
             keeping.churn.note_live(keeping.saved_live_bytes.values().sum());
         }
+        // Once for the tables, and once for the views.
+        let max_bytes = (2 * MAX_CHANGED_BYTES_PER_MS).saturating_mul(checkpoints.target.0 - checkpoints.saved.0);
+        let has_time = shards.iter().map(|it| it.size.increment_bytes).sum::<u64>() <= max_bytes;
         for shard in owned(local_topology, worker) {
-            let save = save_if_lacking(core.clone(), shard.clone(), checkpoints, bases.contains(&shard.range));
+            let form = match () {
+                () if bases.contains(&shard.range) => Form::Base,
+                () if has_time && shard.copies.len() > 1 => Form::DerivableIncrement,
+                () => Form::Increment,
+            };
+            let save = save_if_lacking(core.clone(), shard.clone(), checkpoints, form);
             core.lasting.run(local_topology.topology.generation, shard.range, save).await;
         }
     };
     join_all((0..core.workers.count()).map(save_all)).await;
 }
 
-async fn save_if_lacking(core: Arc<Replication>, shard: Shard, checkpoints: Checkpoints, as_base: bool) {
+/// An increment that can't follow its chain becomes a base.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Form {
+    Base,
+    Increment,
+    /// Replicas can work most of it out, which trades bytes for merging.
+    DerivableIncrement,
+}
+
+async fn save_if_lacking(core: Arc<Replication>, shard: Shard, checkpoints: Checkpoints, form: Form) {
     let range = shard.range;
     if core.store.pending(range, checkpoints.target).is_none()
-        && let Err(error) = save(&core, &shard, checkpoints, as_base).await
+        && let Err(error) = save(&core, &shard, checkpoints, form).await
     {
         tracing::warn!(%range, error = format!("{error:#}"), "a shard is left out of this checkpoint");
         core.keeping.lock().refusal.note(Instant::now(), range, &error);
@@ -194,16 +220,18 @@ fn weigh(image: &Image, range: HashRange, chain: &[Snapshot], saved: Time) -> Ow
     OwnedShard { range, size: image.size(range, saved), chain_bytes, chain_length: chain.len(), is_saved, has_changed }
 }
 
-async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, as_base: bool) -> Result<()> {
-    let range = shard.range;
+async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, form: Form) -> Result<()> {
+    let (range, as_base) = (shard.range, form == Form::Base);
     let worker = shard.owner.worker as usize;
     let replicas = shard.copies.iter().filter(|copy| copy.node != shard.owner.node).count();
     let Checkpoints { saved, target, is_tables_only } = checkpoints;
+    give_way(core).await;
     let mut image = image(core, worker, Some(target)).await.context("its tables can no longer be read at that time")?;
     ensure!(image.covers(range), "its worker no longer has it");
     if is_tables_only {
         image.drop_views();
     }
+    image.gives_recipes = form == Form::DerivableIncrement;
     let (store, build) = (core.store.clone(), core.network.build());
     let begin = move || {
         let chain = store.chain(range);
@@ -220,24 +248,39 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         }
         // Trust in another build ends with the upgrade, so no view may rest on what that one saved.
         let parent_views = parent.map(|parent| views_of(parent, &[build]));
-        let SnapshotPlan { since, views, batches } =
+        let SnapshotPlan { since, views, batches, recipes } =
             image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));
         let parent = parent.map(|parent| (parent.description().id, saved));
         let description = describe(build, range, parent, target, since, &views)?;
         let id = description.id;
         let writer = store.begin_snapshot(description)?;
-        Ok(Saving { id, is_base, net_size, replicas, writer, pager: Pager::new(batches) })
+        Ok(Saving {
+            id,
+            range,
+            is_base,
+            net_size,
+            replicas,
+            writer,
+            pager: Pager::new(batches),
+            recipes,
+            derivable: Vec::new(),
+        })
     };
-    let mut saving = blocking(begin).await?;
     // In steps, so that it can be stopped.
-    while !saving.pager.is_done() {
-        give_way_to_entry(core).await;
-        core.give_way_to_ticks().await;
+    let step = async |saving: Box<dyn FnOnce() -> Result<Saving> + Send>| {
         let owner = core.clone();
-        let step = move || turns::in_turn(&owner.memory, || saving.steps(&owner)).map(|bytes| (saving, bytes));
-        let written_bytes;
-        (saving, written_bytes) = blocking(step).await?;
+        let step = move || {
+            let mut saving = saving()?;
+            turns::in_turn(&owner.memory, || saving.steps(&owner)).map(|bytes| (saving, bytes))
+        };
+        let (saving, written_bytes) = blocking(step).await?;
         keep_pace(core, written_bytes).await;
+        anyhow::Ok(saving)
+    };
+    let mut saving = step(Box::new(begin)).await?;
+    while !saving.pager.is_done() {
+        give_way(core).await;
+        saving = step(Box::new(|| Ok(saving))).await?;
     }
     let owner = core.clone();
     let turn = core.control.turn_to_sync().await;
@@ -309,12 +352,16 @@ impl Pager {
 /// A snapshot that is being computed and written.
 struct Saving {
     id: SnapshotId,
+    range: HashRange,
     is_base: bool,
     net_size: NetSize,
     /// How many others will fetch it.
     replicas: usize,
     writer: SnapshotWriter,
     pager: Pager,
+    recipes: BTreeMap<usize, Recipe>,
+    /// In the section that is being filled, by their bytes in the file.
+    derivable: Vec<Gap>,
 }
 
 impl Saving {
@@ -328,32 +375,52 @@ impl Saving {
                 super::require_room(core, self.is_base, last.spine & VIEW_SPINE_BIT != 0, bytes)?;
                 self.net_size.add(core, self.is_base, bytes)?;
             }
-            pages.into_iter().try_for_each(|page| self.write_page(core, page))?;
+            // A batch with a recipe comes in one step.
+            let recipe = self.pager.batches.len().checked_sub(1).and_then(|last| self.recipes.get(&last).copied());
+            let mut chunks = 0..0;
+            for page in pages {
+                chunks = chunks.end..chunks.end + page.chunks.len();
+                let page_bytes = size_bytes(&page) as usize;
+                let section = self.writer.write(page)?;
+                let end = self.writer.end() as usize;
+                if let Some(recipe) = recipe.filter(|_| page_bytes > 0) {
+                    self.derivable.push(Gap { bytes: end - page_bytes..end, recipe, chunks: chunks.clone() });
+                }
+                if let Some(section) = section {
+                    keep_unsent(core, self.id, self.range, section, std::mem::take(&mut self.derivable), self.replicas);
+                }
+            }
             written_bytes += bytes;
-            if bytes == 0 || written_bytes >= host::scaled(PAGE_BYTES as u64) {
+            if bytes == 0 || written_bytes >= host::scaled(STEP_BYTES) {
                 return Ok(written_bytes);
             }
         }
     }
 
-    fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {
-        keep_unsent(core, self.id, self.writer.write(page)?, self.replicas);
-        Ok(())
-    }
-
     fn finish(self, core: &Replication) -> Result<()> {
-        keep_unsent(core, self.id, self.writer.finish()?, self.replicas);
+        if let Some(section) = self.writer.finish()? {
+            keep_unsent(core, self.id, self.range, section, self.derivable, self.replicas);
+        }
         Ok(())
     }
 }
 
-fn keep_unsent(core: &Replication, id: SnapshotId, section: Option<WrittenSection>, replicas: usize) {
-    let Some(section) = section else { return };
-    let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::GiveBack);
+fn keep_unsent(
+    core: &Replication,
+    id: SnapshotId,
+    range: HashRange,
+    section: WrittenSection,
+    mut derivable: Vec<Gap>,
+    replicas: usize,
+) {
+    let WrittenSection { position, offset, bytes } = section;
     let share_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_AN_UNSENT_BYTE;
     let max_bytes = share_bytes.min(MAX_UNSENT_BYTES * core.workers.count());
-    let unsent = &mut core.keeping.lock().unsent;
-    if is_plentiful && unsent.size_bytes() < max_bytes {
-        unsent.keep(id, section, replicas);
+    if core.memory.has_room(bytes.len(), Mark::GiveBack) && core.keeping.lock().unsent.size_bytes() < max_bytes {
+        for Gap { bytes, .. } in &mut derivable {
+            *bytes = bytes.start - offset as usize..bytes.end - offset as usize;
+        }
+        let section = Section::new(bytes, range, derivable);
+        core.keeping.lock().unsent.keep(id, position, section, replicas);
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Headroom, NodeId, Shard};
+use dataflow::SpineSchemas;
 use futures::{StreamExt, stream};
 use repr::{Generation, HashRanges, Time};
 use tokio::sync::Notify;
@@ -55,6 +56,7 @@ pub struct Keeping {
     pub(super) level_with_owner: HashRanges,
     /// Of the checkpoint that is being taken.
     pub(super) unsent: UnsentSections,
+    pub(super) schemas: Arc<SpineSchemas>,
     pub(super) refusal: Refusal,
     pub(super) churn: Churn,
     /// When that last held writes back.
@@ -76,6 +78,7 @@ impl Default for Keeping {
             needing_bases: HashRanges::empty(),
             level_with_owner: HashRanges::empty(),
             unsent: UnsentSections::default(),
+            schemas: Arc::default(),
             refusal: Refusal::default(),
             churn: Churn::default(),
             outrun_at: None,
@@ -173,12 +176,15 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         let is_new = |it: &Progress| Some(it.checkpoints.target) > done && it.checkpoints.target <= it.committed;
         let (local_topology, Progress { checkpoints, .. }) = committing(core, generation, is_new).await;
         let began = Instant::now();
-        core.keeping.lock().spread.turn_to(checkpoints, spread::now(core));
+        let snapshot_bytes = core.disk_usage().snapshot_bytes;
+        core.keeping.lock().spread.turn_to(checkpoints, spread::now(core), snapshot_bytes);
         promote(core, checkpoints.saved).await;
+        // A reader that began just before the target has its hold in the next tick's votes. That tick also brings the tails.
+        core.control.nudge();
+        committing(core, generation, |it| it.committed > checkpoints.target).await;
+        let schemas = core.workers.ask(0, |worker_state| worker_state.worker.spine_schemas()).await;
+        core.keeping.lock().schemas = Arc::new(schemas);
         let write = async {
-            // A reader that began just before the target has its hold in the next tick's votes.
-            core.control.nudge();
-            committing(core, generation, |it| it.committed > checkpoints.target).await;
             checkpoint::save_owned(core, &local_topology, checkpoints).await;
             core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
             core.keeping.lock().has_written.notify_waiters();

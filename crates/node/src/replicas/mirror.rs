@@ -1,20 +1,24 @@
 //! Copies snapshots from a shard's owner to its other replicas, byte for byte.
 //!
 //! A replica says which snapshots it has, and is sent the rest. So one remedy serves a routine checkpoint, a replica that
-//! is new, one that is damaged, and one that was away. Only a file that arrives whole is kept.
+//! is new, one that is damaged, and one that was away. Only a file that arrives whole is kept. In a routine checkpoint the replica
+//! also says which recent changes it has, and fills the [gaps](super::gaps) that the owner then leaves.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use control::{NodeId, Shard, Topology};
+use dataflow::{Changes, Offer};
 use exchange::{Streaming, WithBytes};
 use futures::{Stream, StreamExt};
 use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
-use store::{Snapshot, SnapshotId};
+use store::{Description, Snapshot, SnapshotId, SnapshotWriter};
 
+use super::gaps::{Differs, Filler, Gaps, Section};
 use super::spread::keep_pace;
 use super::supply::TIMEOUT;
 use super::{NetSize, NoRoom, Replication, end_of};
@@ -36,6 +40,7 @@ struct Request {
     has: Vec<SnapshotId>,
     /// The checkpoint of the replica's base.
     base: Time,
+    offer: Offer,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -51,13 +56,17 @@ pub enum Wanted {
 #[derive(Serialize, Deserialize)]
 enum Item {
     Waiting,
-    Begin(SnapshotId),
     /// Its bytes come with it.
-    Section {
-        is_base: bool,
-        has_views: bool,
-    },
-    End,
+    Section(SectionHead),
+}
+
+#[derive(Serialize, Deserialize)]
+struct SectionHead {
+    snapshot: SnapshotId,
+    is_base: bool,
+    has_views: bool,
+    is_last: bool,
+    gaps: Option<Gaps>,
 }
 
 pub fn serve(core: &Arc<Replication>) {
@@ -73,30 +82,54 @@ pub async fn fetch(
     shard: &Shard,
     wanted: Wanted,
 ) -> Result<()> {
+    let changes = if let Wanted::Pending(_) = wanted { core.changes_of(shard.range) } else { Changes::default() };
+    match fetch_beside(core, topology, source, shard, wanted, changes).await {
+        Err(error) if error.is::<Differs>() => {
+            // No data depends on it, but it should not happen.
+            tracing::warn!(range = %shard.range, %error, "a snapshot is copied whole");
+            debug_assert!(host::simulator().is_none() || host::has_planted_bug(), "{error}");
+            fetch_beside(core, topology, source, shard, wanted, Changes::default()).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn fetch_beside(
+    core: &Replication,
+    topology: &Topology,
+    source: NodeId,
+    shard: &Shard,
+    wanted: Wanted,
+    changes: Changes,
+) -> Result<()> {
     let has = core.store.snapshot_ids(shard.range);
     let base = base_of(&core.store.chain(shard.range));
     let mut room = ReplicaHeadroom::new(core, topology, shard);
-    let request = Request { generation: topology.generation, range: shard.range, wanted, has, base };
+    let request =
+        Request { generation: topology.generation, range: shard.range, wanted, has, base, offer: changes.offer() };
     let mut items = core.network.stream(&topology.member(source).address, SNAPSHOTS, &request, TIMEOUT)?;
-    let mut writer = None;
+    let (mut writer, mut filler) = (None::<SnapshotWriter>, Filler::new(changes));
     while let Some(item) = items.next().await {
+        let WithBytes(item, sent) = item?;
+        let Item::Section(head) = item.map_err(|why| anyhow!(why))? else { continue };
+        let SectionHead { snapshot, is_base, has_views, is_last, gaps } = head;
+        let derived_bytes = gaps.as_ref().map_or(0, Gaps::size_bytes);
+        room.take(core, is_base, has_views, derived_bytes.saturating_add(sent.len() as u64))?;
+        pace(core, shard.range, wanted, sent.len()).await;
+        let is_in_turn = is_last && matches!(wanted, Wanted::Pending(_));
+        let _turn = if is_in_turn { Some(core.control.turn_to_sync().await) } else { None };
         let store = core.store.clone();
-        let WithBytes(item, section) = item?;
-        writer = match (item.map_err(|why| anyhow!(why))?, writer) {
-            (Item::Waiting, None) => None,
-            (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
-            (Item::Section { is_base, has_views }, Some(mut writer)) => {
-                room.take(core, is_base, has_views, section.len() as u64)?;
-                pace(core, shard.range, wanted, section.len()).await;
-                Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
-            }
-            (Item::End, Some(writer)) => {
-                let _turn =
-                    if let Wanted::Pending(_) = wanted { Some(core.control.turn_to_sync().await) } else { None };
-                blocking(move || writer.finish_copy().map(|()| None)).await?
-            }
-            _ => bail!("its parts are out of order"),
+        let write = move || {
+            let section = match gaps {
+                Some(gaps) => filler.fill(sent, gaps)?,
+                None => sent,
+            };
+            let mut writer = writer.map_or_else(|| store.begin_copy(snapshot), Ok)?;
+            writer.copy(section)?;
+            anyhow::Ok((if is_last { writer.finish_copy().map(|()| None)? } else { Some(writer) }, filler))
         };
+        (writer, filler) = blocking(write).await?;
+        core.derived_bytes.fetch_add(derived_bytes, Relaxed);
     }
     if !matches!(wanted, Wanted::Pending(_)) {
         tracing::debug!(range = %shard.range, bytes = room.net_size.written_bytes, "fetched what a replica lacked");
@@ -154,7 +187,7 @@ async fn wait_for_entry(core: &Replication) -> Result<(), String> {
 }
 
 fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBytes<Result<Item, String>>> {
-    let Request { generation, range, wanted, has, base } = request;
+    let Request { generation, range, wanted, has, base, offer } = request;
     let items = async_stream::try_stream! {
         wait_for_entry(&core).await?;
         let mut snapshots = match wanted {
@@ -192,25 +225,29 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
         };
         snapshots.retain(|snapshot| !has.contains(&snapshot.description().id));
         for snapshot in snapshots {
-            yield (Item::Begin(snapshot.description().id), Bytes::new());
-            let is_base = snapshot.description().parent.is_none();
+            let Description { id, range: saved_range, parent, .. } = *snapshot.description();
+            let is_base = parent.is_none();
             for position in 0..snapshot.section_count() {
                 core.give_way_to_ticks().await;
                 let has_views = snapshot.section_has_views(position);
+                let is_last = position + 1 == snapshot.section_count();
                 let snapshot = snapshot.clone();
-                let unsent = core.keeping.lock().unsent.take(snapshot.description().id, position);
+                let unsent = core.keeping.lock().unsent.take(id, position);
                 let section = match unsent {
                     Some(section) => Ok(section),
-                    None => blocking(move || snapshot.read_section(position)).await,
+                    None => {
+                        let bytes = blocking(move || snapshot.read_section(position)).await;
+                        bytes.map(|bytes| Section::new(bytes, saved_range, Vec::new()))
+                    }
                 };
                 let section = section.map_err(|error| error.to_string())?;
-                pace(&core, range, wanted, section.len()).await;
+                pace(&core, range, wanted, section.bytes.len()).await;
                 if let Wanted::Pending(_) = wanted {
-                    keep_pace(&core, section.len() as u64).await;
+                    keep_pace(&core, section.bytes.len() as u64).await;
                 }
-                yield (Item::Section { is_base, has_views }, section);
+                let (rest, gaps) = section.cut(range, &offer);
+                yield (Item::Section(SectionHead { snapshot: id, is_base, has_views, is_last, gaps }), rest);
             }
-            yield (Item::End, Bytes::new());
         }
     };
     let with_bytes = |item| match item {

@@ -11,6 +11,7 @@
 //! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
 //! | `undo` | the disk keeps room for the rollbacks of staged writes |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
+//! | `gaps`, `recent` | but for the chunks that it can work out from the ticks and tails that it has in memory |
 //! | `fill` | chooses which of the replicas that are behind do so first |
 //! | `missed` | a replica that was away copies the ticks that it lacks, if no checkpoint soon makes up for them |
 //! | `unsent` | spares the owner's disk the reads, where memory allows |
@@ -18,6 +19,7 @@
 //! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
 //! | `tails` | every other replica keeps the views' changes since the last checkpoint in memory |
 //! | `preload` | a node that is about to own shards reads their snapshots first |
+//! | `handover` | a node that gives shards away completes their tails |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `back_up`, `upload` | a backup asks for a checkpoint, and each owner uploads the tables in its chains |
@@ -29,12 +31,15 @@ mod checkpoint;
 mod churn;
 mod difference;
 mod fill;
+mod gaps;
+mod handover;
 mod keeper;
 mod lasting;
 mod load;
 mod mirror;
 mod missed;
 mod preload;
+mod recent;
 mod refusal;
 mod replication;
 mod restore;
@@ -56,6 +61,7 @@ use store::{Holding, cover};
 
 pub use back_up::Backup;
 pub use checkpoint::Held;
+pub use handover::offer;
 pub use keeper::keep;
 pub use load::load;
 pub use replication::Replication;
@@ -83,6 +89,7 @@ impl std::error::Error for NoRoom {}
 
 fn serve(core: &Arc<Replication>) {
     supply::serve(core);
+    handover::serve(core);
     mirror::serve(core);
     missed::serve(core);
     tails::serve(core);

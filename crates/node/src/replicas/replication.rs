@@ -16,6 +16,7 @@ use trace::Batch;
 
 use super::checkpoint::Held;
 use super::churn::Backlog;
+use super::handover::Handover;
 use super::keeper::Keeping;
 use super::lasting::LastingTasks;
 use super::preload::{Preloaded, preload};
@@ -54,6 +55,9 @@ pub struct Replication {
     /// As of the last commit.
     pub(super) held: Mutex<Held>,
     pub(super) tails: Tails,
+    pub(super) handover: Handover,
+    /// How much of the snapshots that it has copied was worked out here, and not sent.
+    pub derived_bytes: AtomicU64,
     pub(super) preloaded: Preloaded,
     throttle: Throttle,
     /// Weighed after each tick's record, and a few times a second besides.
@@ -84,6 +88,8 @@ impl Replication {
             lasting: LastingTasks::default(),
             held: Mutex::default(),
             tails: Tails::default(),
+            handover: Handover::default(),
+            derived_bytes: AtomicU64::new(0),
             preloaded: Preloaded::default(),
             throttle: Throttle::new(Instant::now(), workers.count()),
             disk: Mutex::default(),
@@ -180,6 +186,7 @@ impl Replication {
         let catalog = self.progress.borrow().catalog.clone();
         for record in &records {
             self.undo_sizes.lock().note_tick(&record.parts, |table| catalog.claimed_since(table));
+            self.keep_recent(record);
         }
         let started = Instant::now();
         let replication = self.clone();

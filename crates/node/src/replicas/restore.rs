@@ -28,7 +28,7 @@ use super::Replication;
 use super::checkpoint::{is_of_another_build, views_of};
 use super::load::{Tables, read_log};
 use super::mirror::{self, Wanted};
-use super::{SHARDS_AT_ONCE_A_WORKER, delete_later, end_of, promote, promote_for_takeover};
+use super::{SHARDS_AT_ONCE_A_WORKER, delete_later, end_of, handover, promote, promote_for_takeover};
 use crate::core::{LocalTopology, blocking};
 use crate::memory::{Mark, Memory, Reservation};
 
@@ -36,6 +36,9 @@ use crate::memory::{Mark, Memory, Reservation};
 pub(super) const CHUNKS_A_STEP: usize = 64;
 /// Loading all the chunks takes a core for seconds. The views need that core first, and read only a few of the chunks.
 const WARM_UP_DELAY: Duration = Duration::from_secs(3);
+/// Those are in many small runs, for each of which a worker would wait for the disk in turn. So this much of each worker's is
+/// asked for at once, which takes little of a core.
+const FIRST_NEEDED_BYTES: usize = 16 << 20;
 /// Loading looks for room again after this long.
 const WARM_UP_PAUSE: Duration = Duration::from_secs(1);
 /// Other nodes give their logs only once they too have entered the generation, which takes them a moment.
@@ -65,6 +68,7 @@ async fn restore_worker(
         // Another owner may have written the rest, and laid the views out differently.
         core.lasting.stop(&wanted);
         delete_later(core.store.discard_pending(&wanted));
+        handover::fetch(core, local_topology, &shards).await;
     }
 
     // The node's other workers may be taking over as much.
@@ -235,6 +239,13 @@ impl ChunkSource for UnreadChunk {
 
 /// The throttle has been paid for `preloaded_bytes` of it already.
 async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>, mut preloaded_bytes: u64) {
+    if !loaders.is_empty() {
+        loaders = blocking(move || {
+            prefetch_first(&loaders);
+            loaders
+        })
+        .await;
+    }
     tokio::time::sleep(WARM_UP_DELAY).await;
     while !loaders.is_empty() {
         let memory = core.memory.clone();
@@ -248,10 +259,14 @@ async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>, mut
     }
 }
 
+fn prefetch_first(loaders: &VecDeque<ChunkLoader>) {
+    _ = loaders.iter().try_fold(FIRST_NEEDED_BYTES, |spare_bytes, loader| spare_bytes.checked_sub(loader.prefetch()));
+}
+
 /// Gives the bytes that it loaded, or `None` if the rest have to wait. Their room was reserved, but a node that has since
 /// begun to serve may have used it.
 fn load_some(memory: &Memory, loaders: &mut VecDeque<ChunkLoader>) -> Option<usize> {
-    loaders.iter().take(2 * CHUNKS_A_STEP).for_each(ChunkLoader::prefetch);
+    loaders.iter().take(2 * CHUNKS_A_STEP).for_each(|loader| _ = loader.prefetch());
     let load = |_| (!memory.is_resident_past(Mark::Full)).then(|| loaders.pop_front().map_or(0, |next| next.load()));
     (0..CHUNKS_A_STEP).map(load).sum()
 }

@@ -26,7 +26,7 @@ const LIVE_BYTES_AN_UNSAVED_BYTE: u64 = 4;
 const MAX_UNSAVED_AGE: Duration = Duration::from_secs(30);
 /// The log may be this long, and one byte longer for so many in snapshots.
 const LOG_BYTES: u64 = 8 << 20;
-const SNAPSHOT_BYTES_A_LOG_BYTE: u64 = 10;
+pub const SNAPSHOT_BYTES_A_LOG_BYTE: u64 = 10;
 /// On a disk that is nearly full, a segment's worth.
 const SHORT_LOG_BYTES: u64 = 2 << 20;
 
@@ -171,11 +171,27 @@ pub fn has_shrunk(shards: &[OwnedShard], saved_live_bytes: u64) -> bool {
     !shards.is_empty() && 2 * live_bytes(shards) + MIN_UNSAVED_BYTES < saved_live_bytes
 }
 
+/// What one worker's shards have changed since the last checkpoint, and at how much of that they call for the next. History
+/// that is kept for readers earns no more, since the worker's own limit goes by the live rows alone.
+fn unsaved_and_due_bytes(shards: &[OwnedShard]) -> (u64, u64) {
+    let sum = |bytes: fn(ShardSize) -> u64| shards.iter().map(|shard| bytes(shard.size)).sum::<u64>();
+    (sum(|size| size.increment_bytes), sum(|size| size.live_bytes) / LIVE_BYTES_AN_UNSAVED_BYTE)
+}
+
+/// How long a checkpoint of one worker's shards may take, as a multiple of the time that it saves. It must end well before
+/// the worker would let go of its history, or a failure meanwhile would have views computed from their tables.
+pub fn max_stretches(shards: &[OwnedShard]) -> f64 {
+    match unsaved_and_due_bytes(shards) {
+        (0, _) => f64::INFINITY,
+        (unsaved_bytes, due_bytes) => (1.5 * due_bytes as f64 / unsaved_bytes as f64 - 1.0).max(0.5),
+    }
+}
+
 /// Whether one worker's shards call for a checkpoint, `age` after the last.
 pub fn worker_is_due(shards: &[OwnedShard], age: Duration, disks: Disks) -> bool {
-    let unsaved_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
+    let (unsaved_bytes, due_bytes) = unsaved_and_due_bytes(shards);
     let min_bytes = if age >= SMALL_UNSAVED_AGE { MIN_SMALL_UNSAVED_BYTES } else { MIN_UNSAVED_BYTES };
-    let max_unsaved_bytes = (live_bytes(shards) / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(min_bytes, MAX_UNSAVED_BYTES);
+    let max_unsaved_bytes = due_bytes.clamp(min_bytes, MAX_UNSAVED_BYTES);
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
     let (factor, min_age) = match disks {
         Disks::Ample | Disks::Outrun => (WASTEFUL_FACTOR, MIN_BASE_LIFE),

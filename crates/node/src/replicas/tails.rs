@@ -12,16 +12,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use control::Owner;
-use dataflow::{Image, SavedViews, Tail, TailEnds, TailExtension};
+use dataflow::{Changes, Image, SavedViews, Tail, TailEnds, TailExtension};
 use exchange::{Address, Call};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
+use store::{Part, TickRecord};
 
 use super::Replication;
 use super::checkpoint::views_of;
-use crate::core::{LocalTopology, blocking};
+use super::recent::RecentTicks;
+use crate::core::{LocalTopology, Progress, blocking};
 use crate::memory::Mark;
 use crate::read::ticks;
 use crate::system::thread_cpu_time;
@@ -41,7 +43,7 @@ const MAX_CPU_PERCENT: u32 = 2;
 const MAX_CREDIT_MS: u64 = 10_000;
 /// While a worker's views change faster than this, which is about 300,000 updates a second, it has no time to spare. Tails
 /// would take 8% of its rate, and checkpoints come every few seconds anyway (journal 300).
-const MAX_CHANGED_BYTES_PER_MS: u64 = 6_000;
+pub(super) const MAX_CHANGED_BYTES_PER_MS: u64 = 6_000;
 /// What one round may carry of a worker's shards. A shard's view that has more by itself waits for a checkpoint.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 /// On a small node, what a round carries of all its shards is this much less than its memory. It is copied a few times.
@@ -55,6 +57,8 @@ pub(super) struct Tails {
     by_shard: Mutex<BTreeMap<HashRange, Tail>>,
     /// Their sum, which can be read without a wait. It changes only under their lock.
     size_bytes: AtomicU64,
+    /// The same for the tables. They share the tails' memory.
+    recent: Mutex<RecentTicks>,
     /// Where those of this node's own shards end on each replica, as far as it knows.
     known_ends: Mutex<BTreeMap<(Address, HashRange), TailEnds>>,
     /// At most one [`TailDelivery`] for each replica and worker, until the next tick takes it along.
@@ -82,9 +86,12 @@ impl TailSchedule {
         Self { last: start, appended_bytes, paid_at: Time::MIN }
     }
 
-    /// A takeover makes a pass for each time at which some tail ends, so all workers aim at the same ticks.
-    fn due(&self) -> Time {
-        Time(self.paid_at.0.max(self.last.0 + 1).next_multiple_of(PERIOD_MS))
+    /// A takeover makes a pass for each time at which some tail ends, so all workers aim at the same ticks. One is the
+    /// `checkpoint`, since replicas work its increments out from their tails.
+    fn due(&self, checkpoint: Time) -> Time {
+        let earliest = Time(self.paid_at.0.max(self.last.0 + 1));
+        let beat = Time(earliest.0.next_multiple_of(PERIOD_MS));
+        if checkpoint >= earliest { beat.min(checkpoint) } else { beat }
     }
 
     /// Says whether the views have changed slowly enough since the last round for this one to send anything.
@@ -117,6 +124,52 @@ impl Replication {
     /// The memory that other nodes' tails take here.
     pub fn tail_bytes(&self) -> u64 {
         self.tails.size_bytes.load(Relaxed)
+    }
+
+    /// The memory that their ticks take.
+    pub fn recent_tick_bytes(&self) -> u64 {
+        self.tails.recent.lock().size_bytes()
+    }
+
+    fn has_room_for_tails(&self) -> bool {
+        let max_bytes = self.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT;
+        !self.memory.is_past(Mark::GiveBack) && self.tail_bytes() <= max_bytes
+    }
+
+    /// Says where the tail then ends. A node that has no room for more says that it ends nowhere, and is then sent no rows.
+    pub(super) fn extend_tail(&self, range: HashRange, extension: TailExtension) -> TailEnds {
+        if !self.has_room_for_tails() {
+            return TailEnds::default();
+        }
+        let saved = saved_views(self, range);
+        self.tails.change(self.tails.by_shard.lock().entry(range).or_default(), |it| it.extend(&saved, extension))
+    }
+
+    /// What one round may carry of a worker's shards.
+    pub(super) fn max_tail_round_bytes(&self) -> usize {
+        MAX_ROUND_BYTES.min(self.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE / self.workers.count())
+    }
+
+    /// Keeps what a tick does to the shards that others own, in the room that tails leave.
+    pub(super) fn keep_recent(&self, record: &TickRecord) {
+        let Progress { local_topology: Some(local), checkpoints, .. } = self.progress.borrow().clone() else { return };
+        let is_mirrored = |part: &Part| local.topology.shard_at(part.range.first).owner.node != local.me;
+        let owners = self.workers.count() as u64 * u64::from(local.topology.copies.saturating_sub(1));
+        let max_bytes = (self.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT).saturating_sub(self.tail_bytes());
+        let is_short = self.memory.is_past(Mark::Spill);
+        let recent = &mut *self.tails.recent.lock();
+        recent.trim(checkpoints.saved);
+        recent.add(record, is_mirrored, owners * MAX_CHANGED_BYTES_PER_MS);
+        if is_short || recent.size_bytes() > max_bytes {
+            recent.trim(Time::MAX);
+        }
+    }
+
+    /// What this replica of `range` has in memory, of the times since the last checkpoint.
+    pub(super) fn changes_of(&self, range: HashRange) -> Changes {
+        let schemas = self.keeping.lock().schemas.clone();
+        let of_tables = self.tails.recent.lock().of(range);
+        Changes::new(&schemas, of_tables.into_iter().chain(self.tails.of(range).changes()))
     }
 
     /// What is waiting for [`Replication::extend_tails`] on `replica`.
@@ -152,19 +205,10 @@ fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
         .unwrap_or_default()
 }
 
-/// A node that has no room for more says that its tails end nowhere, and is then sent no rows.
 fn extend(core: &Replication, deliveries: &[Bytes]) -> Vec<(HashRange, TailEnds)> {
-    let max_bytes = core.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT;
-    let has_room = !core.memory.is_past(Mark::GiveBack) && core.tail_bytes() <= max_bytes;
     let deliveries = deliveries.iter().filter_map(|delivery| postcard::from_bytes::<TailDelivery>(delivery).ok());
     let extend = |(range, extension, meant)| {
-        let mut ends = TailEnds::default();
-        if has_room {
-            let saved = saved_views(core, range);
-            ends = core
-                .tails
-                .change(core.tails.by_shard.lock().entry(range).or_default(), |it| it.extend(&saved, extension));
-        }
+        let ends = core.extend_tail(range, extension);
         (ends.fingerprint() != meant).then_some((range, ends))
     };
     deliveries.flat_map(|delivery| delivery.shards).filter_map(extend).collect()
@@ -206,7 +250,7 @@ async fn keep_sending(core: &Arc<Replication>, local_topology: &LocalTopology, w
     let appended_bytes = || core.workers.ask(worker, |worker_state| worker_state.worker.appended_view_bytes());
     let mut schedule = TailSchedule::new(local_topology.topology.start, appended_bytes().await);
     loop {
-        let progress = core.until(|progress| progress.committed >= schedule.due()).await;
+        let progress = core.until(|progress| progress.committed >= schedule.due(progress.checkpoints.target)).await;
         if schedule.begin_round(progress.committed, appended_bytes().await) {
             let cpu = send_owned(core, local_topology, worker, progress.checkpoints.saved, progress.committed).await;
             schedule.charge(cpu);
@@ -239,8 +283,7 @@ async fn send_owned(
     let has_changed = |image: &Image| image.changed(HashRange::ALL, saved).any(|id| id != ticks::TABLE);
     let Some(image) = image.filter(has_changed) else { return Duration::ZERO };
 
-    let node_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE;
-    let (max_bytes, core) = (MAX_ROUND_BYTES.min(node_bytes / core.workers.count()), core.clone());
+    let (max_bytes, core) = (core.max_tail_round_bytes(), core.clone());
     blocking(move || {
         let before = thread_cpu_time();
         for (replica, delivery) in deliveries(&core.tails, &image, replicas, max_bytes) {
@@ -289,23 +332,32 @@ mod tests {
     fn one_costly_round_does_not_delay_the_next() {
         let mut schedule = TailSchedule::new(START, 0);
         schedule.charge(Duration::from_millis(150));
-        assert_eq!(schedule.due(), Time(START.0 + 500));
+        assert_eq!(schedule.due(START), Time(START.0 + 500));
+    }
+
+    #[test]
+    fn a_checkpoint_has_a_round_of_its_own() {
+        let mut schedule = TailSchedule::new(START, 0);
+        let checkpoint = Time(START.0 + 250);
+        assert_eq!(schedule.due(checkpoint), checkpoint);
+        schedule.begin_round(checkpoint, 0);
+        assert_eq!(schedule.due(checkpoint), Time(START.0 + 500));
     }
 
     #[test]
     fn rounds_that_are_all_costly_take_a_fiftieth_of_a_core() {
         let mut schedule = TailSchedule::new(START, 0);
         for _ in 0..1000 {
-            schedule.begin_round(schedule.due(), 0);
+            schedule.begin_round(schedule.due(START), 0);
             schedule.charge(Duration::from_millis(33));
         }
-        assert_eq!((schedule.due().0 - START.0).div_ceil(1000 * 33), 50);
+        assert_eq!((schedule.due(START).0 - START.0).div_ceil(1000 * 33), 50);
     }
 
     #[test]
     fn tails_pause_for_a_flood_and_resume_in_the_first_round_after_it() {
         let mut schedule = TailSchedule::new(START, 0);
-        let sent = [1, 11, 21, 22].map(|megabytes| schedule.begin_round(schedule.due(), megabytes << 20));
+        let sent = [1, 11, 21, 22].map(|megabytes| schedule.begin_round(schedule.due(START), megabytes << 20));
         assert_eq!(sent, [true, false, false, true]);
     }
 

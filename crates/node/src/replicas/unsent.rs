@@ -1,16 +1,17 @@
 //! Keeps the sections that an owner has just written in memory, until its replicas have fetched them.
 //!
-//! It only saves reading them back, which would take half as much of the disk's time again. What it lacks is on the disk.
+//! That saves reading them back, which would take half as much of the disk's time again. What it lacks is on the disk, and is sent whole.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use store::{SnapshotId, WrittenSection};
+use store::SnapshotId;
+
+use super::gaps::Section;
 
 #[derive(Default)]
 pub struct UnsentSections {
     /// By snapshot and position, each with the number of replicas that have yet to fetch it.
-    sections: BTreeMap<(SnapshotId, usize), (Bytes, usize)>,
+    sections: BTreeMap<(SnapshotId, usize), (Section, usize)>,
     bytes: usize,
 }
 
@@ -19,21 +20,21 @@ impl UnsentSections {
         self.bytes
     }
 
-    pub fn keep(&mut self, id: SnapshotId, WrittenSection { position, bytes }: WrittenSection, replicas: usize) {
+    pub fn keep(&mut self, id: SnapshotId, position: usize, section: Section, replicas: usize) {
         if replicas > 0 {
-            self.bytes += bytes.len();
-            self.sections.insert((id, position), (bytes, replicas));
+            self.bytes += section.bytes.len();
+            self.sections.insert((id, position), (section, replicas));
         }
     }
 
     /// Gives a section to one replica.
-    pub fn take(&mut self, id: SnapshotId, position: usize) -> Option<Bytes> {
+    pub fn take(&mut self, id: SnapshotId, position: usize) -> Option<Section> {
         let (section, replicas) = self.sections.get_mut(&(id, position))?;
         let section = section.clone();
         *replicas -= 1;
         if *replicas == 0 {
             self.sections.remove(&(id, position));
-            self.bytes -= section.len();
+            self.bytes -= section.bytes.len();
         }
         Some(section)
     }
@@ -41,6 +42,8 @@ impl UnsentSections {
 
 #[cfg(test)]
 mod tests {
+    use repr::HashRange;
+
     use super::*;
 
     #[test]
@@ -48,7 +51,7 @@ mod tests {
         let mut unsent = UnsentSections::default();
         let id = SnapshotId(7);
         for (position, replicas) in [(0, 2), (1, 0)] {
-            unsent.keep(id, WrittenSection { position, bytes: "abc".into() }, replicas);
+            unsent.keep(id, position, Section::new("abc".into(), HashRange::ALL, Vec::new()), replicas);
         }
         let taken = [(1, 3), (0, 3), (0, 3), (0, 0)].map(|(position, held_bytes)| {
             assert_eq!(unsent.size_bytes(), held_bytes);

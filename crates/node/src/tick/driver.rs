@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use control::{Attachment, Checkpoints, Commit, Directive, Headroom, Open, Preparation, RoundCost, Topology, Trouble};
 use dataflow::{Plan, SpineId};
 use exchange::Address;
-use repr::{Generation, Time};
+use repr::{Generation, RoundId, Time};
 use sql::Catalog;
 use trace::Batch;
 
@@ -266,6 +266,7 @@ impl Driver {
             pressure: self.progress.pressure,
             workers: self.workers,
             copies,
+            members: run.local_topology.topology.members.len(),
             retracting_bytes: u64::MAX,
         };
         let writable = run.local_topology.topology.writable;
@@ -287,9 +288,10 @@ impl Driver {
         {
             inputs.push(ticks::input(previous, time));
         }
+        let relay = RoundId::Tick(time).relay(&(0..self.workers as u32)).0 as usize;
         self.actions.push(Action::Compute {
             time,
-            shares: self.intake.share(inputs),
+            shares: self.intake.share(inputs, (run.local_topology.topology.members.len() > 1).then_some(relay)),
             conditional: conditional.into_shares(self.workers),
             published,
             catalog: self.catalog.clone(),
@@ -347,6 +349,7 @@ impl Driver {
             [self.progress.pressure, pressure].map(|it| it.deletes == Headroom::AFTER_CHECKPOINT);
         self.progress.pressure = pressure;
         self.progress.last_reopened = commit.last_reopened;
+        self.progress.is_crowded = commit.crowded.contains(&run.local_topology.me);
         self.publish_commit(time, checkpoints);
         let timing = Timing { committed: now - tick.opened, ..tick.timing };
         self.actions.push(Action::Acknowledge { time, demand, timing, path: commit.path.clone(), writes_stand_still });

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use control::RoundCost;
-use dataflow::Input;
+use dataflow::{Input, SMALL_INPUT_UPDATES};
 
 /// A full tick should keep the busiest worker computing for about this long. Longer is cheaper, and shorter is fresher.
 const TARGET_CPU: Duration = Duration::from_millis(200);
@@ -22,6 +22,8 @@ const MIN_UPDATES_A_WORKER: usize = 10_000;
 const MAX_UPDATES_A_WORKER: usize = 1_000_000;
 /// Less than this is not worth a second worker's fixed costs.
 const MIN_SHARE: usize = 4096;
+/// While ticks cost the busiest worker less than this, one may do all its node's sorting.
+const QUIET_CPU: Duration = TARGET_CPU.checked_div(4).unwrap();
 
 pub struct Intake {
     workers: usize,
@@ -30,11 +32,19 @@ pub struct Intake {
     smallest_cpu: Duration,
     /// The worker that gets the next tick's first share.
     first: usize,
+    /// Whether the last tick left every worker time to spare.
+    is_quiet: bool,
 }
 
 impl Intake {
     pub fn new(workers: usize) -> Self {
-        Self { workers, limit: 5 * MIN_UPDATES_A_WORKER * workers, smallest_cpu: Duration::ZERO, first: 0 }
+        Self {
+            workers,
+            limit: 5 * MIN_UPDATES_A_WORKER * workers,
+            smallest_cpu: Duration::ZERO,
+            first: 0,
+            is_quiet: false,
+        }
     }
 
     /// The updates at which a tick is full.
@@ -44,6 +54,7 @@ impl Intake {
 
     /// Learns from a tick to which this node gave `updates`. One that was cheap says nothing unless it left a `backlog`.
     pub fn observe(&mut self, updates: usize, backlog: bool, cost: RoundCost) {
+        self.is_quiet = cost.cpu < QUIET_CPU;
         // The write that reaches the limit goes in whole, so a tick at the floor is somewhat above it.
         if cost.updates <= 2 * MIN_UPDATES_A_WORKER as u64 {
             self.smallest_cpu =
@@ -67,9 +78,14 @@ impl Intake {
     }
 
     /// Cuts a tick's input into one share for each worker, without copying rows.
-    pub fn share(&mut self, inputs: Vec<Input>) -> Vec<Vec<Input>> {
+    ///
+    /// If there are other nodes, the tick's `relay` would merge small shares again. So it gets all, unless that counts as uneven.
+    pub fn share(&mut self, inputs: Vec<Input>, relay: Option<usize>) -> Vec<Vec<Input>> {
         let total = inputs.iter().map(|input| input.updates.len()).sum::<usize>();
-        let share = total.div_ceil(self.workers).max(MIN_SHARE);
+        let mut share = total.div_ceil(self.workers).max(MIN_SHARE);
+        if let Some(relay) = relay.filter(|_| self.is_quiet && total <= SMALL_INPUT_UPDATES + total / self.workers) {
+            (self.first, share) = (relay, total.max(1));
+        }
         let mut shares = vec![Vec::new(); self.workers];
         let mut dealt = 0;
         for input in inputs {
@@ -108,7 +124,8 @@ mod tests {
             producer: "p".into(),
             ordinal: ordinal as u64,
         };
-        let shares = Intake::new(3).share(vec![input(0, 7), input(7, 20_000), input(20_007, 0), input(20_007, 9_993)]);
+        let shares =
+            Intake::new(3).share(vec![input(0, 7), input(7, 20_000), input(20_007, 0), input(20_007, 9_993)], None);
         let mut seen = Vec::new();
         for share in shares {
             assert_eq!(share.iter().map(|part| part.updates.len()).sum::<usize>(), 10_000);
@@ -116,6 +133,22 @@ mod tests {
             seen.extend(share.iter().flat_map(|part| part.updates.diffs.iter().copied()));
         }
         assert_eq!(seen, Vec::from_iter(0..30_000));
+    }
+
+    #[test]
+    fn a_relay_gets_all_of_a_small_tick_unless_workers_are_busy() {
+        let shares = |updates: usize, cpu_ms| {
+            let updates = Updates::new(Vec::new(), Time::MIN, vec![1; updates]);
+            let input = Input { table: ArrangementId(16), updates, presorted: None, producer: "p".into(), ordinal: 0 };
+            let mut intake = Intake::new(2);
+            intake.observe(0, false, RoundCost { cpu: Duration::from_millis(cpu_ms), ..RoundCost::default() });
+            let shares = intake.share(vec![input], Some(1));
+            Vec::from_iter(shares.iter().map(|share| share.iter().map(|it| it.updates.len()).sum::<usize>()))
+        };
+        assert_eq!(
+            [shares(32_000, 10), shares(32_000, 100), shares(34_000, 10)],
+            [[0, 32_000], [16_000; 2], [17_000; 2]]
+        );
     }
 
     /// The limit of a node that always has a backlog, given a tick's CPU time and its wait, in microseconds, by its size.

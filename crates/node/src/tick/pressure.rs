@@ -200,7 +200,8 @@ impl Gauge {
             (Some(resource), None) => tracing::info!(%resource, "this node has room for inserts again"),
             _ => {}
         }
-        Pressure { inserts, deletes, spare_disk_bytes, outrun_tables: outrun_tables.unwrap_or_default() }
+        let costly_rows = parts.workers.spill.costly_rows();
+        Pressure { inserts, deletes, spare_disk_bytes, outrun_tables: outrun_tables.unwrap_or_default(), costly_rows }
     }
 }
 

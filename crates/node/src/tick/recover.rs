@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use control::Trouble;
 use dataflow::{Plan, Routes};
-use exchange::{Channel, Mesh};
+use exchange::{Channel, Mesh, Shape};
 use repr::{HashRanges, Time, WorkerId};
 use sql::{Error, Result};
 use tokio::task::JoinSet;
@@ -71,11 +71,13 @@ pub fn begin(
         workers: member.workers,
     };
     let members = Vec::from_iter(topology.members.iter().map(member));
-    let (mesh, exchanges) = Mesh::start(&parts.network, generation, &members, parts.workers.waker());
+    let shape = Shape::choose(&members).sparing(topology.light_members().iter().map(|node| node.0));
+    let (mesh, exchanges) = Mesh::start_in(&shape, &parts.network, generation, &members, parts.workers.waker());
 
     parts.workers.tracer.enter(local_topology);
     let me = local_topology.me.0;
     let must_clear = parts.workers.spill.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
+    replicas::offer(&parts.replication, local_topology, !must_clear);
     for (worker, exchange) in exchanges.into_iter().enumerate() {
         let (routes, plan, start) = (routes.clone(), plan.clone(), topology.start);
         let ends = Vec::from_iter(topology.ends.times());

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use trace::Batch;
 
 use super::backpressure::Backpressure;
+use super::bookings::Bookings;
 use super::broadcasts::{Asked, BroadcastCommand, Number, Purpose};
 use super::budget::Reservation;
 use super::claim::Claim;
@@ -57,6 +58,7 @@ pub struct Quota {
     pub pressure: Pressure,
     pub workers: usize,
     pub copies: u32,
+    pub members: usize,
     /// Only for writes that may retract rows.
     pub retracting_bytes: u64,
 }
@@ -104,14 +106,27 @@ impl Quota {
 
     /// A write takes room twice, in the log and in a snapshot, and may all land on the fullest disk. If every node
     /// inserts as much at once, spread evenly, each disk gets that much for each copy. Deletes are the way out of a
-    /// full disk, and are not held to that. Nor are the rows that `write` replaces, which are part of `bytes`.
+    /// full disk, and are booked instead. So are the rows that `write` replaces, which are part of `bytes`.
     fn fits_disks(&self, bytes: u64, write: &Write) -> bool {
+        self.disk_bytes(bytes, write) <= self.pressure.spare_disk_bytes
+    }
+
+    fn disk_bytes(&self, bytes: u64, write: &Write) -> u64 {
         let at_once = if write.inserts { self.copies.into() } else { 1 };
         let replaced_bytes = (write.logged_bytes - write.size_bytes) as u64;
         // If the log can take them and leave the reserve, new bases fit there, and no snapshot has to hold them.
         let leaves_reserve = self.pressure.inserts >= Headroom::BytesAWorker(replaced_bytes / self.workers as u64);
         let snapshot_bytes = if leaves_reserve { replaced_bytes / 4 } else { replaced_bytes };
-        2 * (bytes - replaced_bytes) * at_once + replaced_bytes + snapshot_bytes <= self.pressure.spare_disk_bytes
+        2 * (bytes - replaced_bytes) * at_once + replaced_bytes + snapshot_bytes
+    }
+
+    /// What `write` takes of a disk, if that does not allow for other nodes' doing the same at once.
+    fn bytes_to_book(&self, write: &Write) -> u64 {
+        match (write.inserts, write.is_small) {
+            (true, _) if write.logged_bytes == write.size_bytes => 0,
+            (_, true) => write.logged_bytes as u64,
+            (_, false) => self.disk_bytes(write.logged_bytes as u64, write),
+        }
     }
 }
 
@@ -174,9 +189,10 @@ pub struct Admission {
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
     escalations: Escalations,
+    bookings: Bookings,
     /// The producers whose next batch was held back from the last tick. Their later ones must not pass it.
     held_producers: BTreeSet<Arc<str>>,
-    /// Requests for turns among the locks, and ends of escalations, which have yet to be broadcast.
+    /// Requests for turns among the locks and for room, and ends of escalations and of bookings, which have yet to be broadcast.
     pub unsent_turns: Vec<(Number, BroadcastCommand)>,
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
@@ -195,6 +211,7 @@ impl Admission {
             claims: HashMap::new(),
             locks: Locks::default(),
             escalations: Escalations::default(),
+            bookings: Bookings::default(),
             held_producers: BTreeSet::new(),
             unsent_turns: Vec::new(),
             asked: HashMap::new(),
@@ -234,10 +251,9 @@ impl Admission {
         self.locks.touches(table, None) || self.locks.claims.contains_key(&table)
     }
 
-    /// Whether a lock other than `own` has only some keys of `table`. A claim would wait for it, though other writes need not.
-    pub fn has_keys_locked(&self, table: RelationId, own: Option<Number>) -> bool {
-        let own = own.and_then(|own| self.ticket_if_held(own).ok());
-        self.locks.is_escalated(table, own) || self.locks.touches(table, own) && !self.locks.closes_table(table, own)
+    /// Those of some keys of `table` that locks other than `own` have by name.
+    pub fn keys_taken(&self, table: RelationId, key_hashes: &[u64], own: Option<Number>) -> BTreeSet<u64> {
+        self.locks.taken_among(table, key_hashes, own.and_then(|own| self.ticket_if_held(own).ok()))
     }
 
     /// Whether writes to `table` may have to wait while those to other tables go on.
@@ -283,6 +299,8 @@ impl Admission {
         }
         self.local_topology = Some((generation, me));
         self.locks = Locks::default();
+        self.bookings = Bookings::default();
+        self.waiting.iter_mut().chain(self.attached.values_mut()).for_each(|write| write.booking = None);
         self.asked.clear();
         self.held_producers.clear();
         if missed_ticks {
@@ -309,12 +327,14 @@ impl Admission {
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
         let mut open_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.logged_bytes as u64).sum();
-        if let Some((attachment, write)) = attachment.and_then(|it| self.attached.remove_entry(&it)) {
+        let open_writes = self.open.iter().flat_map(|tick| &tick.writes);
+        let mut unbooked_bytes = open_writes.filter(|it| it.booking.is_none()).map(|it| quota.bytes_to_book(it)).sum();
+        if let Some((attachment, mut write)) = attachment.and_then(|it| self.attached.remove_entry(&it)) {
             let max_bytes = quota.bytes_for(&write, open_bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) => {
-                    if bytes > 0 {
-                        self.seal(&write, tick.time, &mut sealed);
+                    if bytes > 0 && self.take_room(&mut write, &quota, &mut unbooked_bytes) {
+                        self.seal(&write, tick.time, catalog, &mut sealed);
                         open_bytes += write.logged_bytes as u64;
                         sealed.has_attachment = true;
                         let published = write.stage.iter().flat_map(|stage| &stage.publishes);
@@ -322,6 +342,10 @@ impl Admission {
                         sealed.inputs.extend(record(tick.time, std::slice::from_ref(&write)));
                     }
                     // It is needed again if this tick had no room, or is discarded.
+                    self.attached.insert(attachment, write);
+                }
+                Ok((false, _)) if !self.claimed_beside(&write).is_empty() => {
+                    write.booking = None;
                     self.attached.insert(attachment, write);
                 }
                 Ok((false, _)) => write.fail(needs_lock()),
@@ -341,7 +365,8 @@ impl Admission {
                 Ok((true, bytes))
                     if self.is_slowed(&write, tick.time)
                         || quota.awaits_checkpoint(&write, sealed.bytes)
-                        || sealed.replaces_too_much_for(&write, bytes) =>
+                        || sealed.replaces_too_much_for(&write, bytes)
+                        || sealed.bytes < bytes && !self.take_room(&mut write, &quota, &mut unbooked_bytes) =>
                 {
                     sealed.backlog |= sealed.replaces_too_much_for(&write, bytes);
                     self.held_producers.extend(write.producer().cloned());
@@ -354,15 +379,19 @@ impl Admission {
                 }
                 Ok((true, _)) => {
                     write.id = WriteId((writes.len() as u64) << u32::BITS | me.index() as u64);
-                    self.seal(&write, tick.time, &mut sealed);
+                    self.seal(&write, tick.time, catalog, &mut sealed);
                     open_bytes += write.logged_bytes as u64;
                     writes.push(write);
                 }
                 // A holder's wait could be part of a deadlock, which only the queue for locks would show.
-                Ok((false, _)) if write.has_lock() => write.fail(needs_lock()),
+                Ok((false, _)) if write.has_lock() && self.claimed_beside(&write).is_empty() => {
+                    write.fail(needs_lock())
+                }
                 Ok((false, _)) => {
+                    // Whoever it waits for may need the room.
+                    write.booking = None;
                     write.reservation.iter_mut().for_each(Reservation::block);
-                    if write.producer().is_none_or(|producer| self.held_producers.insert(producer.clone())) {
+                    if !write.has_lock() && write.producer().is_none_or(|it| self.held_producers.insert(it.clone())) {
                         self.ask_for_turn(&mut write);
                     }
                     held_back.push(write);
@@ -386,7 +415,54 @@ impl Admission {
         self.unsent_turns.extend(ends.map(|(number, end)| (Number { generation, number }, end)));
         let outcomes = Outcomes::default();
         self.open.push_back(OpenTick { time: tick.time, opened: Instant::now(), writes, outcomes, granted });
+        self.release_unused_bookings(generation, me);
         sealed
+    }
+
+    /// Says whether the disks have room for `write` beside what other nodes may put there meanwhile. If not, it books some.
+    /// This node's open ticks have taken `unbooked_bytes` of its share.
+    fn take_room(&mut self, write: &mut Write, quota: &Quota, unbooked_bytes: &mut u64) -> bool {
+        let (bytes, spare_bytes) = (quota.bytes_to_book(write), quota.pressure.spare_disk_bytes);
+        let Some((generation, node)) = self.local_topology.filter(|_| bytes > 0 && quota.members > 1) else {
+            return true;
+        };
+        if let Some(number) = write.booking {
+            // The first has the disks to itself, so it goes in or is refused as it would on a lone node.
+            let fits = |ahead_bytes: u64| ahead_bytes == 0 || ahead_bytes.saturating_add(bytes) <= spare_bytes;
+            return self.bookings.bytes_ahead_of(Ticket { node, number }).is_some_and(fits);
+        }
+        if *unbooked_bytes + bytes <= self.bookings.share_bytes(spare_bytes, quota.members) {
+            *unbooked_bytes += bytes;
+            return true;
+        }
+        self.next_number += 1;
+        let number = *write.booking.insert(self.next_number);
+        self.unsent_turns.push((Number { generation, number }, BroadcastCommand::Book { number, bytes }));
+        false
+    }
+
+    /// A write keeps its booking until it has committed, and so until the votes tell of the room that it took.
+    fn release_unused_bookings(&mut self, generation: Generation, me: NodeId) {
+        let mut unused = self.bookings.numbers_of(me);
+        if !unused.is_empty() {
+            let writes =
+                self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting).chain(self.attached.values());
+            writes.filter_map(|write| write.booking).for_each(|number| _ = unused.remove(&number));
+            let release = |number| (Number { generation, number }, BroadcastCommand::Unlock { number });
+            self.unsent_turns.extend(unused.into_iter().map(release));
+        }
+    }
+
+    /// The tables of `write` that have been claimed beside its lock. It may wait for those, since such a claim waits for nobody.
+    fn claimed_beside(&self, write: &Write) -> Vec<RelationId> {
+        let Author::Statement { lock: Some(lock), .. } = write.author else { return Vec::new() };
+        let is_beside = |table: &_| self.ticket_if_held(lock).is_ok_and(|it| self.locks.is_claimed_beside(*table, it));
+        write.parts.iter().map(|part| part.table.id).filter(is_beside).collect()
+    }
+
+    /// The same for an attached write.
+    pub fn claims_awaited_by(&self, attachment: Attachment) -> Vec<RelationId> {
+        self.attached.get(&attachment).map(|write| self.claimed_beside(write)).unwrap_or_default()
     }
 
     fn ask_for_turn(&mut self, write: &mut Write) {
@@ -444,6 +520,7 @@ impl Admission {
     /// Acknowledges every open tick up to `through`. Says whether some of their writes need another.
     pub fn commit(&mut self, through: Time) -> bool {
         let waiting_before = self.waiting.len();
+        self.bookings.note_commit(through);
         while let Some(mut tick) = self.open.pop_front_if(|tick| tick.time <= through) {
             self.locks.note_commit(tick.opened.elapsed());
             for write in tick.writes {
@@ -532,6 +609,7 @@ impl Admission {
                 }
                 Ok(BroadcastCommand::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });
+                    self.bookings.release(Ticket { node: *from, number });
                     if *from == me {
                         self.asked.remove(&number);
                     }
@@ -542,6 +620,9 @@ impl Admission {
                         .into_iter()
                         .filter(|it| it.node == me)
                         .for_each(|it| self.deny(it.number, Denial::Deadlock));
+                }
+                Ok(BroadcastCommand::Book { number, bytes }) => {
+                    self.bookings.book(Ticket { node: *from, number }, bytes, tick.time);
                 }
                 Err(error) => tracing::error!(%error, "an order can't be read, by any member"),
             }
@@ -582,7 +663,8 @@ impl Admission {
             return Ok(false);
         }
         let writer = write.stage.as_ref().map(|stage| stage.writer);
-        Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own, writer)))
+        let is_locked = write.parts.iter().any(|part| part.is_locked(&self.locks, own, writer));
+        Ok(!is_behind_another && !is_locked && !super::late::must_wait(write, catalog, &self.locks, own, writer))
     }
 
     /// Whether `write` must wait for a view to catch up.
@@ -603,13 +685,13 @@ impl Admission {
         Ok(Lease { generation: lock.generation, end })
     }
 
-    fn seal(&mut self, write: &Write, time: Time, sealed: &mut Sealed) {
+    fn seal(&mut self, write: &Write, time: Time, catalog: &Catalog, sealed: &mut Sealed) {
         let (producer, condition) = match &write.author {
             Author::Statement { condition, .. } => (&self.statement_author, condition.as_ref()),
             Author::Producer { claim, .. } => (&claim.producer, None),
         };
-        for Part { table, updates, presorted, .. } in &write.parts {
-            let table = ArrangementId(table.id.0);
+        for Part { table: relation, updates, presorted, .. } in &write.parts {
+            let table = ArrangementId(relation.id.0);
             match condition {
                 None => sealed.inputs.push(Input {
                     table,
@@ -635,6 +717,7 @@ impl Admission {
                     });
                 }
             }
+            super::late::route(&mut sealed.inputs, relation, catalog);
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
@@ -681,6 +764,7 @@ mod tests {
             reservation: None,
             id: WriteId(0),
             turn: None,
+            booking: None,
             stage: None,
         }
     }
@@ -688,7 +772,9 @@ mod tests {
     fn bytes_for(write: &Write, spare_disk_bytes: u64) -> Option<u64> {
         let room = Headroom::BytesAWorker(1 << 20);
         let pressure = Pressure { inserts: room, deletes: room, spare_disk_bytes, ..Pressure::default() };
-        Quota { updates: 1, pressure, workers: 1, copies: 3, retracting_bytes: u64::MAX }.bytes_for(write, 0).ok()
+        Quota { updates: 1, pressure, workers: 1, copies: 3, members: 1, retracting_bytes: u64::MAX }
+            .bytes_for(write, 0)
+            .ok()
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a node can ask every member to see at the start of one tick: a producer's claim, or a lock.
+//! What a node can ask every member to see at the start of one tick: a producer's claim, a lock, or room on the disks.
 //!
 //! An order belongs to its generation. It is granted once its tick commits, and otherwise must be given again.
 
@@ -47,7 +47,7 @@ pub enum BroadcastCommand {
         /// The transaction's staged write, if that has claimed tables.
         claimant: Option<sql::Staging>,
     },
-    /// Withdraws that request, or ends the lock that it made.
+    /// Withdraws that request, or ends the lock or the booking that it made.
     Unlock {
         number: u64,
     },
@@ -56,6 +56,11 @@ pub enum BroadcastCommand {
         number: u64,
         table: repr::RelationId,
         keys: std::collections::BTreeSet<u64>,
+    },
+    /// Asks for so much of every disk, after all [bookings](super::bookings) before it.
+    Book {
+        number: u64,
+        bytes: u64,
     },
 }
 

@@ -190,6 +190,7 @@ mod tests {
             reservation: None,
             id: WriteId(0),
             turn: None,
+            booking: None,
             stage: None,
         };
         (write, outcome)
@@ -205,8 +206,14 @@ mod tests {
         });
         let tick =
             Open { time: Time(time), previous: Time(time - 1), is_on_beat: true, broadcasts: Vec::from_iter(order) };
-        let quota =
-            Quota { updates: 10, pressure: Pressure::default(), workers: 1, copies: 1, retracting_bytes: u64::MAX };
+        let quota = Quota {
+            updates: 10,
+            pressure: Pressure::default(),
+            workers: 1,
+            copies: 1,
+            members: 1,
+            retracting_bytes: u64::MAX,
+        };
         !admission.open(&tick, None, quota, &Catalog::default(), true).inputs.is_empty()
     }
 

@@ -73,6 +73,10 @@ impl Lock {
         self.held.tables()
     }
 
+    pub(super) fn has_rest_of(&self, table: repr::RelationId) -> bool {
+        self.held.has_rest_of(table)
+    }
+
     pub(super) fn number(&self) -> Number {
         self.first_request.number
     }

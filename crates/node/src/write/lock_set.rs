@@ -18,6 +18,8 @@ const MAX_HELD_KEYS: usize = 100_000;
 pub(super) enum Extent {
     Table,
     Keys(BTreeSet<u64>),
+    /// These keys, and all that no other lock has. It waits for no other key, and keeps new locks off the table.
+    Rest(BTreeSet<u64>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,18 @@ impl LockSet {
         if !table.is_provisional() {
             self.0.insert(table, Extent::Table);
         }
+    }
+
+    /// Adds `keys`, and all of `table` that no other lock has.
+    pub(super) fn add_rest(&mut self, table: RelationId, keys: BTreeSet<u64>) {
+        self.extend(&Self([(table, Extent::Rest(keys))].into()));
+        if matches!(&self.0[&table], Extent::Rest(keys) if keys.len() > MAX_LOCKED_KEYS_A_REQUEST) {
+            self.add_table(table);
+        }
+    }
+
+    pub(super) fn has_rest_of(&self, table: RelationId) -> bool {
+        matches!(self.0.get(&table), Some(Extent::Rest(_)))
     }
 
     pub fn remove_table(&mut self, table: RelationId) {
@@ -74,7 +88,8 @@ impl LockSet {
     pub(super) fn beyond(mut self, held: &LockSet) -> LockSet {
         self.0.retain(|table, wanted| match (held.0.get(table), &mut *wanted) {
             (Some(Extent::Table), _) => false,
-            (Some(Extent::Keys(held)), Extent::Keys(keys)) => {
+            (Some(Extent::Keys(held) | Extent::Rest(held)), Extent::Keys(keys))
+            | (Some(Extent::Rest(held)), Extent::Rest(keys)) => {
                 keys.retain(|key| !held.contains(key));
                 let has_new_keys = !keys.is_empty();
                 if held.len() >= MAX_HELD_KEYS {
@@ -91,7 +106,13 @@ impl LockSet {
         for (&table, extent) in &more.0 {
             match (self.0.get_mut(&table), extent) {
                 (Some(Extent::Table), _) => {}
-                (Some(Extent::Keys(known)), Extent::Keys(keys)) => known.extend(keys),
+                (Some(Extent::Keys(known) | Extent::Rest(known)), Extent::Keys(keys))
+                | (Some(Extent::Rest(known)), Extent::Rest(keys)) => known.extend(keys),
+                (Some(Extent::Keys(known)), Extent::Rest(keys)) => {
+                    let mut all = std::mem::take(known);
+                    all.extend(keys);
+                    self.0.insert(table, Extent::Rest(all));
+                }
                 _ => drop(self.0.insert(table, extent.clone())),
             }
         }
@@ -99,7 +120,8 @@ impl LockSet {
 
     pub(super) fn overlaps(&self, other: &LockSet) -> bool {
         self.0.iter().any(|(table, extent)| match (extent, other.0.get(table)) {
-            (Extent::Keys(keys), Some(Extent::Keys(others))) => !keys.is_disjoint(others),
+            (Extent::Keys(keys), Some(Extent::Keys(others) | Extent::Rest(others)))
+            | (Extent::Rest(keys), Some(Extent::Keys(others))) => !keys.is_disjoint(others),
             (_, other) => other.is_some(),
         })
     }

@@ -7,6 +7,9 @@
 //! Nobody waits in a circle, or for ever. Requests are granted in turn, except that one passes those that wait for its own
 //! transaction, directly or through others. It is refused if the holders of what it wants wait for its transaction. A staged
 //! write's claim on a table counts as a lock in all this.
+//!
+//! A claim may begin beside locks on keys that it will not write, through a lock on the [rest](Extent::Rest) of the table. Their holders'
+//! writes then wait for it, and it waits for nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -125,6 +128,7 @@ struct Delay {
 struct Holders {
     all: BTreeSet<Ticket>,
     of_table: Option<Ticket>,
+    of_rest: Option<Ticket>,
     of_keys: BTreeMap<u64, Ticket>,
     /// The request that escalated the lock, if one did. `all` then has only that lock.
     escalated_by: Option<Ticket>,
@@ -200,10 +204,10 @@ impl Locks {
         let locks = tables.flat_map(|(holders, extent)| {
             let (all, keys) = match extent {
                 Extent::Table => (Some(&holders.all), None),
-                Extent::Keys(keys) => (None, Some(keys)),
+                Extent::Keys(keys) | Extent::Rest(keys) => (None, Some(keys)),
             };
             let of_keys = keys.into_iter().flatten().filter_map(|key| holders.of_keys.get(key));
-            all.into_iter().flatten().chain(&holders.of_table).chain(of_keys)
+            all.into_iter().flatten().chain(&holders.of_table).chain(&holders.of_rest).chain(of_keys)
         });
         locks.copied().filter(|lock| *lock != request.lock())
     }
@@ -215,8 +219,9 @@ impl Locks {
         for (table, extent) in self.held.remove(&ticket).unwrap_or_default().set.0 {
             let holders = self.by_table.get_mut(&table).expect("each lock is listed under its tables");
             holders.all.remove(&ticket);
+            holders.of_rest.take_if(|lock| *lock == ticket);
             match extent {
-                Extent::Keys(keys) if !holders.all.is_empty() => {
+                Extent::Keys(keys) | Extent::Rest(keys) if !holders.all.is_empty() => {
                     keys.iter().for_each(|key| _ = holders.of_keys.remove(key));
                 }
                 _ => assert!(self.by_table.remove(&table).is_some_and(|it| it.all.is_empty()), "a lock was shared"),
@@ -354,7 +359,13 @@ impl Locks {
             holders.all.insert(lock);
             match extent {
                 Extent::Table => holders.of_table = Some(lock),
-                Extent::Keys(keys) => holders.of_keys.extend(keys.iter().map(|&key| (key, lock))),
+                Extent::Keys(keys) | Extent::Rest(keys) => holders.of_keys.extend(keys.iter().map(|&key| (key, lock))),
+            }
+            if let Extent::Rest(_) = extent {
+                assert!(
+                    holders.of_rest.replace(lock).is_none_or(|was| was == lock),
+                    "two locks have the rest of a table"
+                );
             }
         }
     }
@@ -381,8 +392,20 @@ impl Locks {
 
     /// Whether one has this key of it.
     pub fn closes_key(&self, table: RelationId, key_hash: u64, own: Option<Ticket>) -> bool {
-        let holder = self.by_table.get(&table).and_then(|holders| holders.of_keys.get(&key_hash));
+        let holder = self.by_table.get(&table).and_then(|it| it.of_keys.get(&key_hash).or(it.of_rest.as_ref()));
         holder.is_some_and(|lock| Some(*lock) != own)
+    }
+
+    /// Those of `key_hashes` that a lock other than `own` has by name.
+    pub fn taken_among(&self, table: RelationId, key_hashes: &[u64], own: Option<Ticket>) -> BTreeSet<u64> {
+        let Some(holders) = self.by_table.get(&table) else { return BTreeSet::new() };
+        let is_taken = |key: &u64| holders.of_keys.get(key).is_some_and(|lock| Some(*lock) != own);
+        key_hashes.iter().copied().filter(is_taken).collect()
+    }
+
+    /// Whether `table` has been claimed beside the keys that `lock` has of it.
+    pub fn is_claimed_beside(&self, table: RelationId, lock: Ticket) -> bool {
+        self.claims.contains_key(&table) && self.by_table.get(&table).is_some_and(|holders| holders.all.contains(&lock))
     }
 }
 
@@ -477,6 +500,24 @@ mod tests {
         assert!(locks.granted(3).is_empty() && !locks.closes_key(A, 1, None));
         locks.release(ticket(3));
         assert_eq!(locks.granted(4), [4]);
+    }
+
+    #[test]
+    fn the_rest_of_a_table_waits_only_for_the_keys_that_it_names_and_then_keeps_new_locks_out() {
+        let rest = |keys: &[u64]| LockSet([(A, Extent::Rest(keys.iter().copied().collect()))].into());
+        let mut locks = Locks::default();
+        for (number, wanted) in [(1, keys(&[1])), (2, keys(&[2])), (3, keys(&[1])), (4, rest(&[2])), (5, rest(&[]))] {
+            locks.ask(number, NewLock, wanted).unwrap();
+        }
+        assert_eq!(locks.granted(1), [1, 2]);
+        locks.release(ticket(2));
+        assert_eq!(locks.granted(2), [4]);
+        assert_eq!(locks.taken_among(A, &[1, 2, 9], Some(ticket(4))), [1].into());
+        assert!(!locks.closes_key(A, 1, Some(ticket(1))) && locks.closes_key(A, 9, Some(ticket(1))));
+        locks.release(ticket(1));
+        assert!(locks.granted(3).is_empty());
+        locks.release(ticket(4));
+        assert_eq!(locks.granted(4), [3, 5]);
     }
 
     #[test]

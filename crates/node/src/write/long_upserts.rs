@@ -3,7 +3,7 @@
 //! Upserts can't be sorted beforehand as other writes are, since most of their cost is finding the rows that they replace. So
 //! they go in parts, each in an ordinary tick. A producer's number is saved in the tick that publishes them all.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +11,10 @@ use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use control::Shard;
 use repr::Time;
-use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
+use sql::{Altered, Catalog, Error, Kind, Relation, Result, SqlState};
 
 use super::queued::{Author, Part};
-use super::{Lock, Permission, StagedWrite, parts_of, size_bytes};
+use super::{IfLocked, Lock, LockSet, Permission, StagedWrite, parts_of, size_bytes};
 use crate::core::in_place;
 use crate::errors::unavailable;
 use crate::{Mark, Node, deadline};
@@ -40,25 +40,58 @@ const ADDED_VALUES: usize = 4;
 type SignedBatches = [(Arc<Relation>, RecordBatch)];
 
 impl Node {
-    /// Whether one write of `batches`, whose transaction has `lock`, had better be staged.
-    pub async fn is_long_write(&self, batches: &SignedBatches, lock: Option<&Lock>) -> bool {
-        self.is_long(&mut parts_of(batches), lock).await
+    /// Whether one write of `batches` had better be staged.
+    pub async fn is_long_write(&self, batches: &SignedBatches) -> bool {
+        self.is_long(&mut parts_of(batches)).await
     }
 
     /// Staging takes room before it frees any, even for deletes.
-    pub(super) async fn is_long(&self, parts: &mut [Part], lock: Option<&Lock>) -> bool {
+    pub(super) async fn is_long(&self, parts: &mut [Part]) -> bool {
         if parts.iter().map(Part::len).sum::<usize>() <= 1 {
             return false;
         }
-        self.0.ingest.estimate_replaced(parts).await;
-        let upserts = || parts.iter().filter(|part| part.table.kind == Kind::UpsertTable);
-        let by_values: f64 = upserts().map(|part| self.length_by_values(part)).sum();
+        self.0.ingest.ask_owners(parts).await;
         let by_replaced = |part| self.length_by_replaced_bytes(part).max(length_by_reads(part, MAX_READ_TIME));
-        let by_replaced: f64 = upserts().map(by_replaced).sum();
-        // A client can't foresee what its write replaces. So that must not make it wait for other keys' locks, or deadlock.
-        let mut claimed = parts.iter().map(|part| part.table.id).chain(lock.into_iter().flat_map(Lock::tables));
-        let is_shared = |table| self.0.ingest.admission.lock().has_keys_locked(table, lock.map(Lock::number));
-        (by_values > 1.0 || by_replaced > 1.0 && !claimed.any(is_shared)) && self.has_room_for_inserts()
+        let by_replaced: f64 = parts.iter().map(by_replaced).sum();
+        (self.has_many_values(parts) || by_replaced > 1.0) && self.has_room_for_inserts()
+    }
+
+    fn has_many_values(&self, parts: &[Part]) -> bool {
+        let upserts = parts.iter().filter(|part| part.table.kind == Kind::UpsertTable);
+        upserts.map(|part| self.length_by_values(part)).sum::<f64>() > 1.0
+    }
+
+    /// What `lock` lacks before a long write of `batches` can claim its tables. Ask again after each grant, until it is nothing.
+    ///
+    /// A client can't foresee what its write replaces, so that must not make it wait for other keys' locks, or deadlock. Only
+    /// one that is long by itself takes whole tables. The others take their own keys, and whatever nobody has.
+    pub fn lacks_for_long_write(&self, batches: &SignedBatches, lock: Option<&Lock>) -> Option<LockSet> {
+        let (parts, admission) = (parts_of(batches), &self.0.ingest.admission);
+        let (is_long_by_itself, mut wanted) = (self.has_many_values(&parts), LockSet::default());
+        lock.into_iter().flat_map(Lock::tables).for_each(|table| wanted.add_rest(table, BTreeSet::new()));
+        for part in &parts {
+            let table = part.table.id;
+            let is_by_key = part.table.kind == Kind::UpsertTable && !is_long_by_itself && !table.is_provisional();
+            match is_by_key.then(|| in_place(size_bytes(part.keys()), || part.key_hashes())).flatten() {
+                Some(_) if host::is_planted(host::Bug::ClaimedLockedKeys) => wanted.add_rest(table, BTreeSet::new()),
+                Some(keys) => wanted.add_rest(table, admission.lock().keys_taken(table, keys, lock.map(Lock::number))),
+                None => wanted.add_table(table),
+            }
+        }
+        Some(wanted).filter(|wanted| !wanted.is_empty() && lock.is_none_or(|lock| !lock.covers(wanted)))
+    }
+
+    /// For a writer that has no locks. It never waits while it holds any, so it is in nobody's deadlock.
+    async fn claim_for(&self, batches: &SignedBatches, permission: Permission) -> Result<StagedWrite> {
+        let (mut lock, mut wanted) = (None, LockSet::default());
+        while let Some(more) = self.lacks_for_long_write(batches, lock.as_ref()) {
+            wanted.extend(&more);
+            lock = None;
+            self.lock(&mut lock, wanted.clone(), IfLocked::Wait).await?;
+        }
+        let mut staged = StagedWrite::new(self, permission);
+        staged.claim(&[], &mut lock).await?;
+        Ok(staged)
     }
 
     /// Its share of the longest write that is not staged.
@@ -69,8 +102,8 @@ impl Node {
 
     fn length_by_replaced_bytes(&self, part: &Part) -> f64 {
         let share_bytes = self.memory().limit_bytes() as usize / MEMORY_BYTES_A_REPLACED_BYTE;
-        let max_bytes = share_bytes.min(MAX_REPLACED_BYTES_A_WORKER * self.0.ingest.workers);
-        part.replaced.unwrap_or_default().local_bytes as f64 / max_bytes as f64
+        let max_bytes = host::scaled(share_bytes.min(MAX_REPLACED_BYTES_A_WORKER * self.0.ingest.workers) as u64);
+        part.replaced.unwrap_or_default().owner_bytes as f64 / max_bytes as f64
     }
 
     /// The rows of `signed`, so that any that follow one another lie close together on each worker. Different parts then read
@@ -96,7 +129,7 @@ impl Node {
     /// Prepares to cut `batches` into the parts of a `staged` write.
     pub async fn parts_of_long_write(&self, staged: &StagedWrite, batches: &SignedBatches) -> LongWrite<'_> {
         let mut wholes = parts_of(batches);
-        self.0.ingest.estimate_replaced(&mut wholes).await;
+        self.0.ingest.ask_owners(&mut wholes).await;
         let mut rest = VecDeque::new();
         for ((table, signed), whole) in batches.iter().zip(&wholes).filter(|(_, whole)| whole.len() > 0) {
             let (by_values, by_replaced) = (self.length_by_values(whole), self.length_by_replaced_bytes(whole));
@@ -115,48 +148,61 @@ impl Node {
         LongWrite { node: self, rest }
     }
 
-    /// Stages a producer's batch, and gives the time at which it took effect. After `None` nothing has been done, since the table
-    /// could not be claimed.
-    pub(super) async fn write_long_batch(
+    /// Stages the `batches` of a producer or a source, which has only to publish them then. After `None` nothing has been done,
+    /// since the tables could not be claimed.
+    pub(super) async fn stage_long_write(
         &self,
-        batch: &(Arc<Relation>, RecordBatch),
-        mut sent: Option<sql::ColumnNames>,
-        author: Author,
+        batches: &SignedBatches,
+        sent: Option<sql::ColumnNames>,
         permission: Permission,
-    ) -> Result<Option<Time>> {
-        let mut batch = batch.clone();
+    ) -> Result<Option<StagedWrite>> {
+        let (mut batches, mut sent) = (batches.to_vec(), vec![sent; batches.len()]);
         let staged = loop {
-            let (table, signed) = &batch;
-            let claimed = self.stage(&[table.id], permission.clone()).await;
+            let claimed = self.claim_for(&batches, permission.clone()).await;
             deadline::paced_by_client();
             deadline::next_part();
-            // The claim may have waited for a change of the table.
-            let catalog = self.known_catalog();
-            match (catalog.current(table.lineage).filter(|current| current.must_adopt(table, &sent)), claimed) {
+            let claimed = match claimed {
                 // An ordinary write would only wait as long again.
-                (_, Err(error)) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
-                _ if catalog.has_given_away_name_of(table) => return Ok(None),
-                (Some(current), _) => {
-                    batch = (current.clone(), current.adopt(table, signed, &mut sent, self.known_time())?)
+                Err(error) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
+                claimed => claimed,
+            };
+            // The claim may have waited for a change of a table.
+            let (catalog, mut has_changed) = (self.known_catalog(), false);
+            for ((table, signed), sent) in batches.iter_mut().zip(&mut sent) {
+                if catalog.has_given_away_name_of(table) {
+                    return Ok(None);
                 }
-                (None, Ok(staged)) => break staged,
-                (None, Err(_)) => return Ok(None),
+                if let Some(current) = catalog.current(table.lineage).filter(|current| current.must_adopt(table, sent))
+                {
+                    *signed = current.adopt(table, signed, sent, self.known_time())?;
+                    (*table, has_changed) = (current.clone(), true);
+                }
+            }
+            match claimed {
+                _ if has_changed => {}
+                Ok(staged) => break staged,
+                Err(_) => return Ok(None),
             }
         };
-        let write = async {
-            let mut parts = self.parts_of_long_write(&staged, std::slice::from_ref(&batch)).await;
-            while let Some(part) = parts.next_part().await {
-                staged.write(part).await?;
-            }
-            let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
-            staged.publish_as(author, &[], None, unchanged).await
-        };
-        match write.await {
-            // After a failure another node may have rolled it back. To a producer that is an outage like any other.
-            Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => Err(unavailable(error.message)),
-            outcome => outcome.map(|(_, time)| Some(time)),
+        let mut parts = self.parts_of_long_write(&staged, &batches).await;
+        while let Some(part) = parts.next_part().await {
+            staged.write(part).await.map_err(as_outage)?;
         }
+        Ok(Some(staged))
     }
+}
+
+impl StagedWrite {
+    /// Publishes what [`Node::stage_long_write`] has staged, and gives the time at which it took effect.
+    pub(super) async fn publish_long_write(&self, author: Author) -> Result<Time> {
+        let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+        Ok(self.publish_as(author, &[], None, unchanged).await.map_err(as_outage)?.1)
+    }
+}
+
+/// After a failure another node may have rolled a write back. To a producer that is an outage like any other.
+fn as_outage(error: Error) -> Error {
+    if error.sqlstate == SqlState::SERIALIZATION_FAILURE { unavailable(error.message) } else { error }
 }
 
 /// How many times it would read for `time`.
@@ -208,7 +254,7 @@ impl Uncut {
     async fn time_again(&mut self, node: &Node) {
         if self.read_share > self.size_share {
             let mut rest = parts_of(&[(self.table.clone(), self.signed.clone())]);
-            node.0.ingest.estimate_replaced(&mut rest).await;
+            node.0.ingest.ask_owners(&mut rest).await;
             let read_share = length_by_reads(&rest[0], PART_READ_TIME) / self.signed.num_rows() as f64;
             // A disk that is too slow to be timed gives nothing.
             if read_share > 0.0 {

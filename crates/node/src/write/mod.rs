@@ -2,6 +2,7 @@
 
 mod admission;
 mod backpressure;
+mod bookings;
 mod broadcasts;
 mod budget;
 mod cadence;
@@ -11,6 +12,7 @@ mod emptied;
 mod escalation;
 mod gathering;
 mod idle;
+mod late;
 mod lock;
 mod lock_set;
 mod locks;
@@ -91,6 +93,7 @@ impl Ingest {
         let room_bytes = wanted_bytes.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into());
         let admission = Mutex::new(Admission::new(&config.address.to_string()));
         let workers = config.workers.max(1);
+        replaced::serve(&serving);
         Self {
             core,
             serving,
@@ -191,7 +194,7 @@ impl Ingest {
             _ if updates > MAX_QUICK_UPDATES || size_bytes > MAX_QUICK_BYTES => deadline::expect_long_ticks(),
             _ => {}
         }
-        self.estimate_replaced(&mut parts).await;
+        self.ask_owners(&mut parts).await;
         self.wait_for_room(&parts, size_bytes, inserts).await?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {
@@ -225,6 +228,7 @@ impl Ingest {
             reservation,
             id: WriteId(0),
             turn: None,
+            booking: None,
             stage: None,
         };
         Ok((write, outcome))

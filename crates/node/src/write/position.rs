@@ -18,6 +18,7 @@ use super::claim::Claim;
 use super::queued::Author;
 use super::saved::{Hashes, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Ingest, Permission, StagedWrite, parts_of};
+use crate::Node;
 use crate::errors::{restore_unfinished, unavailable};
 
 /// Ends the name of each record of a position. It is that of a user who can't exist, so no client can claim one.
@@ -47,6 +48,8 @@ impl Position {
 
 /// After any error it must be dropped.
 pub struct PositionWriter {
+    /// `None` if it sends no rows.
+    node: Option<Node>,
     ingest: Arc<Ingest>,
     claim: Arc<Claim>,
     permission: Permission,
@@ -69,8 +72,9 @@ impl PositionClaim {
 }
 
 impl PositionWriter {
-    pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
-        Self::of_record(ingest, &format!("{name}{POSITION_SUFFIX}"), permission).await
+    pub(crate) async fn claim(node: &Node, name: &str, permission: Permission) -> Result<Self> {
+        let writer = Self::of_record(node.0.ingest.clone(), &format!("{name}{POSITION_SUFFIX}"), permission).await?;
+        Ok(Self { node: Some(node.clone()), ..writer })
     }
 
     pub(super) async fn of_record(ingest: Arc<Ingest>, record: &str, permission: Permission) -> Result<Self> {
@@ -80,7 +84,15 @@ impl PositionWriter {
             return Err(restore_unfinished(record.trim_end_matches(POSITION_SUFFIX)));
         }
         let committed = saved.last().copied();
-        Ok(Self { ingest, claim: claim.clone(), permission, committed, unreplaced: saved, unanswered: VecDeque::new() })
+        Ok(Self {
+            node: None,
+            ingest,
+            claim: claim.clone(),
+            permission,
+            committed,
+            unreplaced: saved,
+            unanswered: VecDeque::new(),
+        })
     }
 
     /// The last position that is known to have committed, and when it did.
@@ -88,13 +100,37 @@ impl PositionWriter {
         self.committed.map(|saved| (Position::of(saved), saved.time))
     }
 
-    /// Queues signed batches, which may be none. It waits only while the cluster is busy.
+    /// Queues signed batches, which may be none. It waits only while the cluster is busy, or if they must be staged.
     pub async fn send(&mut self, position: Position, batches: &[(Arc<Relation>, RecordBatch)]) -> Result<()> {
         self.take_answers()?;
+        let mut parts = parts_of(batches);
+        if let Some(node) = self.node.clone()
+            && node.is_long(&mut parts).await
+            && Box::pin(self.stage(&node, position, batches)).await?
+        {
+            return Ok(());
+        }
         let (position, author) = self.author(position)?;
-        let outcome = self.ingest.submit(parts_of(batches), author, self.permission.clone()).await?;
+        let outcome = self.ingest.submit(parts, author, self.permission.clone()).await?;
         self.unanswered.push_back((position, outcome));
         Ok(())
+    }
+
+    /// Writes long `batches` in parts. After `false` nothing has been done.
+    async fn stage(
+        &mut self,
+        node: &Node,
+        position: Position,
+        batches: &[(Arc<Relation>, RecordBatch)],
+    ) -> Result<bool> {
+        // The tables' claims would hold back an earlier write that is still queued.
+        self.flush().await?;
+        let Some(staged) = node.stage_long_write(batches, None, self.permission.clone()).await? else {
+            return Ok(false);
+        };
+        let (position, author) = self.author(position)?;
+        self.note_commit(position, staged.publish_long_write(author).await?);
+        Ok(true)
     }
 
     /// The same for a small write that frees more than it adds. It counts as a deletion, and so may go into a full cluster.

@@ -22,7 +22,8 @@ impl Ingest {
         for part in parts {
             // Each update also has a time and a count.
             let values = part.updates.len() * (part.updates.columns.len() + 2);
-            if values <= MAX_VALUES_A_WORKER * self.workers {
+            // Late rows are told from the rest only as they are sealed.
+            if values <= MAX_VALUES_A_WORKER * self.workers || part.table.watermark.is_some() {
                 continue;
             }
             let plan = self.core.progress.borrow().catalog.plan();

@@ -174,7 +174,7 @@ impl Producer {
             self.cadence.observe(Instant::now(), unacknowledged + 1, self.is_kept_waiting);
         let mut parts = super::parts_of(&batches);
         let staged = match &self.node {
-            Some(node) if node.is_long(&mut parts, None).await => {
+            Some(node) if node.is_long(&mut parts).await => {
                 self.stage(node, &batches[0], &sent, (seq, hash), forgets).await?
             }
             _ => None,
@@ -223,7 +223,10 @@ impl Producer {
         self.claim.check()?;
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
-        node.write_long_batch(rows, sent.clone(), author, self.permission.clone()).await
+        match node.stage_long_write(std::slice::from_ref(rows), sent.clone(), self.permission.clone()).await? {
+            Some(staged) => staged.publish_long_write(author).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.

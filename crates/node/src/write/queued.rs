@@ -66,7 +66,7 @@ pub struct Part {
     pub presorted: Option<Batch>,
     /// The columns that a producer gave, by its names, unless those are all the table's.
     pub sent: Option<sql::ColumnNames>,
-    /// `None` unless it has been estimated.
+    /// `None` unless the owners have been asked.
     pub replaced: Option<Replaced>,
     /// Needed only for that, and while some of the table's keys are locked.
     key_hashes: OnceLock<Option<Vec<u64>>>,
@@ -95,7 +95,7 @@ impl Part {
         ArrangementId(self.table.id.0)
     }
 
-    fn keys(&self) -> &[ArrayRef] {
+    pub fn keys(&self) -> &[ArrayRef] {
         &self.updates.columns[..self.table.layout.as_ref().map_or(0, |layout| layout.key.len())]
     }
 
@@ -144,6 +144,8 @@ pub struct Write {
     pub id: WriteId,
     /// The number of its last request for a turn among the locks.
     pub turn: Option<u64>,
+    /// The number of its [booking](super::bookings) in this generation.
+    pub booking: Option<u64>,
     pub stage: Option<Stage>,
 }
 

@@ -121,12 +121,16 @@ impl StagedWrite {
     }
 
     /// Claims more `tables`, and all that `lock` has any of. The claims then take that lock's place.
+    ///
+    /// Where it has the [rest](Node::lacks_for_long_write) of a table, no key of another lock's may be staged.
     pub async fn claim(&mut self, tables: &[RelationId], lock: &mut Option<Lock>) -> Result<()> {
-        let all = BTreeSet::from_iter(tables.iter().copied().chain(lock.iter().flat_map(Lock::tables)));
+        let mut all = BTreeSet::from_iter(tables.iter().copied().chain(lock.iter().flat_map(Lock::tables)));
+        all.extend(super::late::tables_beside(all.iter().copied(), &self.node.known_catalog()));
         let new = Vec::from_iter(all.into_iter().filter(|table| !self.tables.contains(table)));
         if !new.is_empty() {
             let mut wanted = LockSet::default();
-            new.iter().for_each(|&table| wanted.add_table(table));
+            let is_whole = |table: &&RelationId| !lock.as_ref().is_some_and(|lock| lock.has_rest_of(**table));
+            new.iter().filter(is_whole).for_each(|&table| wanted.add_table(table));
             self.lock(None, lock, wanted, IfLocked::Wait).await?;
             self.is_claiming = true;
             let claim = |catalog: &Catalog| catalog.pass_claims(&new, None, Some(self.writer.id)).map(changed_to);

@@ -30,8 +30,10 @@ impl AttachedWrite<'_> {
             return Err(refusal);
         }
         let room = |it: &Progress| if self.inserts { it.pressure.inserts } else { it.pressure.deletes };
+        let claimed = self.ingest.admission.lock().claims_awaited_by(self.attachment);
+        let is_free = |it: &Progress| claimed.iter().all(|table| it.catalog.claimed_since(*table).is_none());
         let core = &self.ingest.core;
-        core.patiently(core.until(|progress| room(progress) != Headroom::NONE_YET)).await.map(drop)
+        core.patiently(core.until(|it| room(it) != Headroom::NONE_YET && is_free(it))).await.map(drop)
     }
 
     pub fn count_as_acknowledged(self) {

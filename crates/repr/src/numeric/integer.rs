@@ -52,8 +52,9 @@ impl Integer {
     pub fn exponent(&self) -> Option<u32> {
         match self {
             Self::Small(small) => {
-                let digits = POWERS_OF_TEN.partition_point(|power| power.unsigned_abs() <= small.unsigned_abs());
-                (digits as u32).checked_sub(1)
+                // 1233 / 4096 is log₁₀ 2, closely enough that this is right or one too high.
+                let guess = ((small.unsigned_abs().checked_ilog2()? + 1) * 1233) >> 12;
+                Some(guess - u32::from(small.unsigned_abs() < POWERS_OF_TEN[guess as usize].unsigned_abs()))
             }
             Self::Large(_) => Some(self.with_digits(str::len) as u32 - 1),
         }
@@ -128,5 +129,18 @@ impl Default for Integer {
 impl From<BigInt> for Integer {
     fn from(integer: BigInt) -> Self {
         i128::try_from(&integer).map_or(Self::Large(integer), Self::Small)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_exponent_is_right_beside_every_power_of_two_and_of_ten() {
+        let powers = (0..127).map(|bits| 1 << bits).chain(POWERS_OF_TEN);
+        for value in powers.flat_map(|power| [power - 1, power, -power]).chain([i128::MIN, i128::MAX]) {
+            assert_eq!(Integer::Small(value).exponent(), value.unsigned_abs().checked_ilog10(), "{value}");
+        }
     }
 }

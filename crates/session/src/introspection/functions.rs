@@ -16,6 +16,7 @@ use sql::{Privilege, Rights, Spelling, spelled};
 use super::Context;
 use super::backends::SIGNALS;
 use super::references::{self, relation};
+use super::routines::Routine;
 use super::tables::{Class, classes, users};
 use crate::SERVER_VERSION;
 
@@ -87,13 +88,15 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
     (&["pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
     (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
-    (&["pg_get_function_result", "pg_get_function_sqlbody", "pg_get_function_arguments"], Utf8, |_, _| None),
+    (&["pg_get_function_result"], Utf8, |context, it| Some(Routine::numbered(context, it)?.result())),
+    (&["pg_get_function_sqlbody"], Utf8, |context, it| Some(Routine::numbered(context, it)?.body())),
+    (&["pg_get_function_arguments"], Utf8, |context, it| Some(Routine::numbered(context, it)?.parameters(true))),
+    (&["pg_get_function_identity_arguments"], Utf8, |context, it| {
+        Some(Routine::numbered(context, it)?.parameters(false))
+    }),
+    (&["pg_get_functiondef"], Utf8, |context, it| Some(Routine::numbered(context, it)?.definition(context))),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
-    (
-        &["pg_get_function_identity_arguments", "pg_get_functiondef", "pg_get_triggerdef", "pg_get_ruledef"],
-        Utf8,
-        |_, _| None,
-    ),
+    (&["pg_get_triggerdef", "pg_get_ruledef"], Utf8, |_, _| None),
     (
         &["pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"],
         Utf8,

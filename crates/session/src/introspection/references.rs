@@ -193,12 +193,10 @@ pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option
         (Some(places @ 0..=6), &Type::INTERVAL) => format!("{name}({places})"),
         (Some(size @ 4..), &Type::NUMERIC) => format!("{name}({},{})", (size - 4) >> 16, scale(size - 4)),
         (Some(size @ 4..), &Type::VARCHAR | &Type::BPCHAR) => format!("{name}({})", size - 4),
-        (Some(mark), &Type::TEXT)
-            if let Some((_, own)) = super::tables::EXTENSION_TYPES.iter().find(|it| it.0 == mark) =>
-        {
+        (Some(mark), &Type::TEXT) if let Some((_, own)) = super::tables::extension_types().find(|it| it.0 == mark) => {
             match context.spelling() {
                 _ if created_types(&context.catalog).any(|it| it.name.name == *own) => format!("pg_catalog.{own}"),
-                sql::Spelling::OnDefaultPath => (*own).to_owned(),
+                sql::Spelling::OnDefaultPath => own.to_owned(),
                 // That is where PostgreSQL's extensions put them.
                 sql::Spelling::InFull => format!("public.{own}"),
             }

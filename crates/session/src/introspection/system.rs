@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Utf8};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef, TimeUnit};
 use arrow::json::ReaderBuilder;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
@@ -19,13 +19,14 @@ pub const REJECTED_RECORDS: &str = "rejected_records";
 
 /// Each table's name, and its columns: a type, and the names of those that have it.
 #[rustfmt::skip]
-fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 13] {
+fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 14] {
     let connectors = vec![(Utf8, "name state position"), (Int64, "lag_ms"), (Utf8, "error system nodes"), (Int64, "records")];
     [
         ("cluster", vec![
             (Boolean, "ready"),
             (Int64, "time generation shards shards_short_of_copies shards_moving copies"),
             (Utf8, "coordinator waiting"),
+            (Int64, "shards_in_one_zone"),
         ]),
         ("findings", vec![(Utf8, "severity what detail")]),
         ("events", vec![(Int64, "time"), (Utf8, "severity what")]),
@@ -40,6 +41,7 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 13] {
             (Int64, "resident_bytes memory_limit_bytes disk_bytes queued_bytes acknowledged_updates ticks"),
             (Int64, "producers subscribers"),
             (Float64, "last_tick_ms last_sync_ms"),
+            (Utf8, "zone"),
         ]),
         ("workers", vec![
             (Utf8, "node"),
@@ -64,10 +66,11 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 13] {
         ("sinks", connectors),
         (REJECTED_RECORDS, vec![(Utf8, "source position"), (DataType::Binary, "bytes"), (Utf8, "reason")]),
         ("hot_keys", vec![(Utf8, "arrangement relation key"), (Int64, "stored_updates")]),
+        ("watermarks", vec![(Utf8, "name kind"), (DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())), "watermark whole_from"), (Utf8, "error")]),
     ]
 }
 
-pub static TABLES: LazyLock<[(&str, SchemaRef); 13]> = LazyLock::new(|| {
+pub static TABLES: LazyLock<[(&str, SchemaRef); 14]> = LazyLock::new(|| {
     let fields =
         |(of, names): (DataType, &'static str)| names.split(' ').map(move |name| Field::new(name, of.clone(), true));
     definitions()
@@ -86,7 +89,7 @@ fn waits_of(sample: &Sample) -> impl Iterator<Item = WaitRow<'_>> {
 }
 
 pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
-    let (Facts { cluster, survey, sources, sinks, samples, events, findings, rejected_records }, provider) =
+    let (Facts { cluster, survey, sources, sinks, watermarks, samples, events, findings, rejected_records }, provider) =
         (facts, MemorySchemaProvider::new());
     for (name, schema) in TABLES.iter() {
         let mut rows = ReaderBuilder::new(schema.clone()).build_decoder()?;
@@ -103,6 +106,7 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             "sources" => rows.serialize(sources),
             "sinks" => rows.serialize(sinks),
             "hot_keys" => rows.serialize(&survey.hot_keys),
+            "watermarks" => rows.serialize(watermarks),
             _ => Ok(()),
         }?;
         let batch = rows.flush()?.unwrap_or_else(|| RecordBatch::new_empty(schema.clone()));

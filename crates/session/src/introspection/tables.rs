@@ -43,16 +43,9 @@ const FIXED_OIDS: [(&str, i32); 16] = [
 ];
 const FIRST_CATALOG_OID: i32 = 14_000;
 /// These have the number of `TEXT`, which all drivers know. Each has a modifier by which `format_type` gives its own name.
-pub const EXTENSION_TYPES: [(i32, &str); 8] = [
-    (-2, "citext"),
-    (-3, "hstore"),
-    (-4, "ltree"),
-    (-5, "cube"),
-    (-6, "geometry"),
-    (-7, "geography"),
-    (-8, "vector"),
-    (-9, "opaque"),
-];
+pub fn extension_types() -> impl Iterator<Item = (i32, &'static str)> {
+    (i32::MIN..=-2).rev().zip(sql::EXTENSION_TYPES)
+}
 /// Above those of relations.
 const FIRST_DEFAULT_OID: i32 = 3 << 29;
 const FIRST_LABEL_OID: i32 = 7 << 28;
@@ -134,7 +127,7 @@ impl Class<'_> {
 
 pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     let mut classes = Vec::new();
-    for relation in catalog.relations() {
+    for relation in catalog.relations().filter(|it| it.kind != Kind::Function) {
         let on = if let Kind::Index { on } = relation.kind { catalog.by_id(on).map(Arc::as_ref) } else { None };
         classes.push(Class {
             oid: oid(relation),
@@ -169,7 +162,7 @@ pub fn schemas(catalog: &Catalog) -> Vec<(i32, &str)> {
     built_in.into_iter().chain(catalog.schemas().map(|(id, name)| (oid_of(id), name))).collect()
 }
 
-fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
+pub fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
     let numbers = BTreeMap::from_iter(schemas(catalog).into_iter().map(|(oid, name)| (name, oid)));
     move |name| numbers.get(name).copied()
 }
@@ -188,6 +181,7 @@ pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvid
         "sequences" => sequence_list(catalog),
         "indexes" => indexes(&classes(catalog)),
         "dependencies" => dependencies(&classes(catalog), catalog),
+        "functions" => super::routines::table(context)?,
         "users" => roles(catalog),
         "settings" => vec![
             column::<StringArray, _, _>("name", &context.settings.at_start, |(name, _)| *name),
@@ -254,6 +248,7 @@ fn kind_of(relation: &Relation) -> &'static str {
     match relation.kind {
         Kind::MaterializedView => "m",
         Kind::View => "v",
+        Kind::Function => "f",
         _ => "r",
     }
 }
@@ -348,7 +343,7 @@ fn domain_named(table: &Relation, written: &str, catalog: &Catalog) -> Option<i3
 }
 
 /// The type of a column of `owner`, and its modifier.
-fn declared_type(owner: Option<&Relation>, field: &FieldRef, catalog: &Catalog) -> (Type, i32) {
+pub fn declared_type(owner: Option<&Relation>, field: &FieldRef, catalog: &Catalog) -> (Type, i32) {
     let data_type = SqlType::of_field(field);
     let declared = owner.and_then(|owner| owner.type_modifier(field.name()));
     let prefix = if data_type.item().is_some() { "_" } else { "" };
@@ -370,7 +365,7 @@ fn listed_modifier(data_type: &SqlType) -> i32 {
         SqlType::Opaque(name) => name,
         _ => return modifier(data_type),
     };
-    EXTENSION_TYPES.iter().find(|(_, own)| *own == name).map_or(-1, |(modifier, _)| *modifier)
+    extension_types().find(|(_, own)| *own == name).map_or(-1, |(modifier, _)| modifier)
 }
 
 /// The enums and domains. The type of an array of one is numbered after it.
@@ -511,6 +506,7 @@ fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     let of_object =
         |object: &Object| (if object.sequence().is_some() { "pg_class" } else { "pg_type" }, oid_of(object.id));
     let end = |id: &repr::RelationId| match catalog.by_id(*id) {
+        Some(relation) if relation.kind == Kind::Function => Some(("pg_proc", oid(relation))),
         Some(relation) => Some(("pg_class", oid(relation))),
         None => catalog.object(*id).map(|object| of_object(object)),
     };
@@ -538,6 +534,10 @@ fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
         let inputs = class.relation.depends_on.iter().filter_map(end);
         let inputs = inputs.filter(|input| !class.relation.is_table() || input.0 == "pg_type");
         rows.extend(inputs.map(|input| (own, input, 0, "n")));
+    }
+    for function in catalog.relations().filter(|it| it.kind == Kind::Function) {
+        let inputs = function.depends_on.iter().filter_map(end);
+        rows.extend(inputs.map(|input| (("pg_proc", oid(function)), input, 0, "n")));
     }
     for object in created_types(catalog) {
         rows.extend(object.depends_on.iter().filter_map(end).map(|input| (of_object(object), input, 0, "n")));

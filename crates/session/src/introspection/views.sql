@@ -125,6 +125,13 @@ SELECT schema_name AS schemaname, name AS sequencename, 'deltrie' AS sequenceown
     1::BIGINT AS cache_size, NULL::BIGINT AS last_value
 FROM own.sequences;
 
+-- PostgreSQL's functions, then the users'.
+CREATE VIEW pg_proc AS
+SELECT * FROM library.pg_proc
+UNION ALL SELECT oid, name, schema_oid, 10, 14, 100::REAL, 0::REAL, 0, '-', 'f', false, false, is_strict, false, volatility, 'u',
+    parameters, defaults, result, types::OIDVECTOR, NULL, NULL, names::TEXT[], NULL, NULL, '', NULL, body, NULL, NULL
+FROM own.functions;
+
 -- PostgreSQL's types, then the enums and domains, then the arrays of those.
 CREATE VIEW pg_type AS
 SELECT * FROM library.pg_type

@@ -46,6 +46,7 @@ pub fn of(
     findings.extend(
         [members(cluster, survey), late_workers(survey), memory(survey), merging(survey)].into_iter().flatten(),
     );
+    findings.extend(zones(cluster));
     findings.extend(arrangements(survey, is_idle(samples)));
     findings.extend(connectors("Source", sources).chain(connectors("Sink", sinks)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
@@ -241,6 +242,18 @@ fn members(cluster: &Status, survey: &Survey) -> Option<Finding> {
             Some(finding(Severity::Warning, format!("{} down", counted(down.len(), "node")), detail))
         }
     }
+}
+
+/// While copies are being filled or moved, [`members`] says so, and they may well end up apart.
+fn zones(cluster: &Status) -> Option<Finding> {
+    let is_at_rest = cluster.shards_moving == 0 && cluster.shards_being_copied == 0;
+    (cluster.shards_in_one_zone > 0 && is_at_rest).then(|| {
+        let detail = format!(
+            "{} of {} shards have all their copies in one zone. Give the zones about equal numbers of machines.",
+            cluster.shards_in_one_zone, cluster.shards
+        );
+        finding(Severity::Warning, "Would not outlive a zone", detail)
+    })
 }
 
 fn late_workers(survey: &Survey) -> Option<Finding> {

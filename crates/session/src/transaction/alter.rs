@@ -51,6 +51,9 @@ impl Transaction {
         if is_alone {
             // Its locks, if it has any, are let go of before a build.
             self.let_go();
+            if let Some(statement) = statement {
+                self.run_prelude(statement, session).await?;
+            }
             if let Some(statement) = statement
                 && let Some(rewrite) = self.prepare_rewrite(statement, session).await?
             {
@@ -98,6 +101,17 @@ impl Transaction {
             Box::pin(self.carry_rows(versions, statement, after, session)).await?;
         }
         Ok(ReadyChange(Rest::Kept(notices)))
+    }
+
+    /// See [`Catalog::prelude_of`].
+    async fn run_prelude(&self, statement: &Alter, session: &Session) -> Result<()> {
+        if statement.may_rewrite()
+            && let Some(prelude) = self.node.catalog().await?.prelude_of(statement)
+            && let Some(rewrite) = self.prepare_rewrite(&prelude, session).await?
+        {
+            self.frontend.finish(&self.caller, &prelude, rewrite).await?;
+        }
+        Ok(())
     }
 
     async fn prepare_rewrite(&self, statement: &Alter, session: &Session) -> Result<Option<Rewrite>> {
@@ -178,7 +192,10 @@ impl Transaction {
         catalog: Arc<Catalog>,
         session: &Session,
     ) -> Result<()> {
-        if self.state.staged.is_some() {
+        // Rows that followed in the transaction would not be judged by the watermark.
+        if old.watermark.is_some() {
+            return Err(Error::unsupported("within a transaction, this change to a table with a watermark"));
+        } else if self.state.staged.is_some() {
             return Err(Error::unsupported("this ALTER TABLE, after a very large deletion in its transaction,"));
         }
         self.waits.regain_lock(&mut self.state).await?;

@@ -126,10 +126,11 @@ impl Transaction {
     }
 
     async fn save_and_alter(&self, state: &mut State, mut writes: Writes, conditions: &Permission) -> Result<Created> {
+        self.check_late_rows_are_kept(state, &writes)?;
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        if self.node.is_long_write(&writes, state.lock.as_ref()).await {
+        if self.node.is_long_write(&writes).await {
             Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &staged, false)).await?;
         }
         let alter = async |state: &State| {
@@ -147,6 +148,17 @@ impl Transaction {
             }
             outcome => outcome,
         }
+    }
+
+    /// Late rows are told apart as they commit, and go to the table as it was. Its successor has been filled by then.
+    fn check_late_rows_are_kept(&self, state: &State, writes: &Writes) -> Result<()> {
+        let catalog = self.node.known_catalog();
+        let staged = state.staged.iter().flat_map(|staged| staged.write.tables()).copied();
+        let written = writes.iter().map(|(table, _)| table.id).chain(staged).filter(|id| !state.deferred.drops(*id));
+        let mut late = written.filter_map(|id| catalog.companion_of(catalog.by_id(id)?));
+        let Some(late) = late.find(|late| state.deferred.drops(late.id)) else { return Ok(()) };
+        let what = format!("writing events in a transaction that rewrites \"{}\"", late.name);
+        Err(Error::unsupported(what).with_hint("Run the ALTER TABLE in a transaction of its own."))
     }
 
     /// Stages the new tables that have `writes`, and has the writes go there.
@@ -222,7 +234,7 @@ impl Transaction {
         if writes.is_empty() && state.staged.is_none() {
             return Ok(());
         }
-        if self.node.is_long_write(&writes, state.lock.as_ref()).await {
+        if self.node.is_long_write(&writes).await {
             Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &Created::new(), owners_check_keys))
                 .await?;
         }
@@ -264,8 +276,14 @@ impl Transaction {
 
     /// Waits in turn for what `writes` change, unless it is locked already.
     async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
-        let mut wanted = LockSet::default();
-        writes.iter().for_each(|(table, signed)| wanted.add_rows(table, signed));
+        let (mut wanted, catalog) = (LockSet::default(), self.node.known_catalog());
+        for (table, signed) in writes {
+            wanted.add_rows(table, signed);
+            // Any of its rows may be late by the time they commit.
+            if let Some(late) = catalog.by_id(table.id).and_then(|table| catalog.companion_of(table)) {
+                wanted.add_table(late.id);
+            }
+        }
         self.waits.lock(state, wanted, IfLocked::Wait).await
     }
 }

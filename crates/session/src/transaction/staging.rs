@@ -122,17 +122,19 @@ impl Transaction {
         needs_new_keys: bool,
     ) -> Result<()> {
         let is_new = |table: &Relation| new.values().any(|new| new.id == table.id);
-        let visible = || writes.iter().map(|(table, _)| table).filter(|table| !is_new(table));
-        let permission = self.caller.permission(Need::AnyWriteTo(visible().map(|table| table.lineage).collect()));
-        let mut wanted = LockSet::default();
-        visible().for_each(|table| wanted.add_table(table.id));
-        let tables = Vec::from_iter(wanted.tables());
+        let mut visible = Writes::from_iter(writes.iter().filter(|(table, _)| !is_new(table)).cloned());
+        let permission = self.caller.permission(Need::AnyWriteTo(visible.iter().map(|(it, _)| it.lineage).collect()));
+        visible.retain(|(table, _)| state.staged.as_ref().is_none_or(|it| !it.write.tables().contains(&table.id)));
+        self.waits.regain_lock(state).await?;
         // The claim would wait for this lock too, but could not be cancelled.
-        self.waits.lock(state, wanted, IfLocked::Wait).await?;
+        while let Some(wanted) = self.node.lacks_for_long_write(&visible, state.lock.as_ref()) {
+            self.waits.lock(state, wanted, IfLocked::Wait).await?;
+        }
+        drop(visible);
         let staged = &mut state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone())).write;
         staged.set_permission(permission.clone());
         staged.set_idle(false);
-        staged.claim(&tables, &mut state.lock).await?;
+        staged.claim(&[], &mut state.lock).await?;
         let mut parts = self.node.parts_of_long_write(staged, &writes).await;
         drop(writes);
         while let Some(part) = parts.next_part().await {

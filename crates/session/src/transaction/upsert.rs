@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use node::{IfLocked, LockSet};
-use sql::{Catalog, Prepared, Result, Source, Upsert};
+use sql::{Catalog, Prepared, Result, Source, SqlState, Upsert};
 
 use super::Transaction;
 use super::validate::check_rows_remain;
 use crate::replaced;
 
+/// A plan would only fail in the same way, and could not say at which row.
+const FINAL: [SqlState; 3] = [node::UNAVAILABLE, SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
+
 impl Transaction {
     /// As [`Self::change`], with `rows` in the place of those of `plan`, which [has such a clause](Prepared::upserts_by_columns).
-    /// `None` leaves the statement to a plan of all its rows, with nothing written: if the table refuses a row, which the
-    /// clause may yet leave out, or if the table's name has come to mean something else.
+    /// `None` leaves the statement to a plan of all its rows, with nothing written: if a value can't be converted, or if
+    /// the table's name has come to mean something else.
     pub async fn upsert(
         &mut self,
         plan: &Prepared,
@@ -30,7 +33,7 @@ impl Transaction {
         let now = self.state.now;
         let rows = table.settle_zone(rows, session.zone(), now);
         let signed = match rows.and_then(|rows| self.assigned(table, &rows, session, now)) {
-            Err(error) if error.sqlstate == node::UNAVAILABLE => return Err(error),
+            Err(error) if FINAL.contains(&error.sqlstate) => return Err(error),
             Err(_) => return Ok(None),
             Ok(signed) => signed,
         };

@@ -57,7 +57,8 @@ impl Binder<'_> {
         let level = self.scopes.iter().zip(references).rposition(|(scope, before)| {
             scope.references > before || scope.names.iter().any(|name| used.contains(&name.column))
         });
-        let level = level.unwrap_or(self.scopes.len() - 1);
+        // In a function's body the first scope has only the arguments, which are constants to it.
+        let level = level.filter(|&level| level > 0 || self.arguments.is_none()).unwrap_or(self.scopes.len() - 1);
         let scope = &mut self.scopes[level];
         let misplaced = || Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here"));
         let grouping = scope.grouping.as_mut().ok_or_else(misplaced)?;

@@ -226,15 +226,16 @@ impl Binder<'_> {
     }
 }
 
-/// Whether [`Binder::array_items`] can take it apart.
-pub fn is_written_out(array: &ast::Expr) -> bool {
+/// Whether [`Binder::array_items`] can take it apart. In a function's body, `$1` is an argument and may be any expression.
+pub fn is_written_out(array: &ast::Expr, is_in_function: bool) -> bool {
     use ast::{Expr, Value};
     match array {
         Expr::Nested(inner) | Expr::Cast { expr: inner, data_type: ast::DataType::Array(_), .. } => {
-            is_written_out(inner)
+            is_written_out(inner, is_in_function)
         }
         Expr::Array(_) => true,
-        Expr::Value(value) => matches!(value.value, Value::Placeholder(_) | Value::SingleQuotedString(_) | Value::Null),
+        Expr::Value(value) if matches!(value.value, Value::Placeholder(_)) => !is_in_function,
+        Expr::Value(value) => matches!(value.value, Value::SingleQuotedString(_) | Value::Null),
         _ => false,
     }
 }

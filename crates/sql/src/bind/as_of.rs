@@ -13,6 +13,9 @@ impl Binder<'_> {
             Error::unsupported("an ASOF join on anything but one inequality of its two sides, and any equalities of them,")
                 .with_hint("Write ON a.k = b.k AND a.t >= b.t. Put other conditions in WHERE, or in a subquery of either side.")
         })?;
+        if self.any_join_proves(&left, &right) {
+            return Ok(left.join(kind, right, on));
+        }
         let first = Top { limit: Some(1), ..Top::numbered(&mut self.ids) };
         let joined = approach.join(left, kind, right, first, &mut self.ids);
         check_size(&joined).map(|()| joined)

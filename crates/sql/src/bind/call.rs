@@ -16,9 +16,13 @@ pub struct CallClauses<'a> {
 
 impl<'a> CallClauses<'a> {
     pub fn of(call: &'a ast::Function) -> Result<Self> {
-        let ast::Function { name, uses_odbc_syntax, parameters, args, filter, null_treatment, over, within_group } =
+        Self::called(function_name(&call.name)?, call)
+    }
+
+    /// For a function that has been found, and has this `name`.
+    pub fn called(name: String, call: &'a ast::Function) -> Result<Self> {
+        let ast::Function { name: _, uses_odbc_syntax, parameters, args, filter, null_treatment, over, within_group } =
             call;
-        let name = function_name(name)?;
         let is_ordered_set = super::percentile::ORDERED_SET.contains(&name.as_str());
         refuse(&[
             (!within_group.is_empty() && !is_ordered_set, "WITHIN GROUP, other than for a percentile or a mode,"),
@@ -56,6 +60,9 @@ impl<'a> CallClauses<'a> {
 /// The arguments of `expr`, if it is a plain call of the function `name`.
 pub fn args_of<'a>(expr: &'a ast::Expr, name: &str) -> Result<Option<&'a [ast::FunctionArg]>> {
     let ast::Expr::Function(call) = expr else { return Ok(None) };
+    if last_name(&call.name) != name {
+        return Ok(None);
+    }
     let call = CallClauses::of(call)?;
     (call.name == name && call.over.is_none()).then(|| call.plain_args()).transpose()
 }

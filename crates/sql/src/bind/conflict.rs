@@ -4,6 +4,7 @@ use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::{Operator, WindowFrame};
 use repr::SqlType;
 
+use super::function::borrowed;
 use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound, RowChange};
@@ -43,6 +44,7 @@ impl Binder<'_> {
         } else {
             new
         };
+        let new = Bound { tree: checked(table, new.tree, &columns)?, ..new };
         let available = new.tree.columns();
         let mut sort_keys = Vec::new();
         let new_key = Vec::from_iter(
@@ -113,6 +115,35 @@ impl Binder<'_> {
             Box::new(Window { function, args: Vec::new(), partition: Vec::new(), order, ties: Vec::new(), frame });
         (Tree::Window { input: Box::new(rows), column: number, window }, by_number)
     }
+}
+
+/// The proposed `rows`, which have the table's `columns` and then `_diff`. As in PostgreSQL, they must keep its constraints
+/// even if the clause then leaves them out.
+fn checked(table: &Relation, rows: Tree, columns: &[Column]) -> Result<Tree> {
+    let (non_null, mut violations) = (rows.non_null(), Vec::new());
+    for ((field, rule), column) in table.schema.fields().iter().zip(&table.rules).zip(columns) {
+        let fault = |sqlstate, is: &str, holds| {
+            let place = format!("column \"{}\" of table \"{}\"", field.name(), table.name);
+            Error::new(sqlstate, format!("{place} is {is}, but a proposed row holds {holds}"))
+        };
+        if !field.is_nullable() && !non_null.contains(column) {
+            violations.push((build::is_null(column.scalar()), fault(SqlState::NOT_NULL_VIOLATION, "NOT NULL", "NULL")));
+        }
+        if let Some(max) = rule.max_characters.filter(|_| column.data_type.item().is_none()) {
+            let length = borrowed("character_length", vec![column.scalar()])?;
+            let is_longer = build::compare(length, Operator::Gt, build::literal(max.cast_signed()))?;
+            violations.push((is_longer, fault(SqlState::STRING_TOO_LONG, &format!("VARCHAR({max})"), "longer text")));
+        }
+    }
+    violations.extend(table.violations(columns));
+    if violations.is_empty() {
+        return Ok(rows);
+    }
+    let diff = columns[table.schema.fields().len()].scalar();
+    let retraction = (build::test(diff, Operator::LtEq, build::literal(0_i64)), build::boolean(true));
+    let refusals = violations.into_iter().map(|(is_broken, error)| (is_broken, build::refusal(&error)));
+    // Below a fence, the test could meet rows that their query drops.
+    Ok(rows.fenced().filter(vec![build::case([retraction].into_iter().chain(refusals), build::boolean(true))]))
 }
 
 /// Adds the column `number` if `rows` are a list of values. A window that a subquery copies would number them by value.

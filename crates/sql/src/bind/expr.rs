@@ -10,7 +10,7 @@ use crate::functions::Internal;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{Kernel, one_nan_and_zero};
 use crate::scalar::{Evaluator, Op, Scalar, build};
-use crate::statement::parameter_index;
+use crate::statement::{DEFINITION, parameter_index};
 use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
 use crate::{Edition, Error, Result, SqlState, ast};
 
@@ -24,6 +24,9 @@ impl Binder<'_> {
         })?;
         if let Some(scope) = self.scopes.last_mut() {
             scope.subqueries[earlier..].iter_mut().for_each(|subquery| subquery.note_use(&scalar));
+            if let (Some(all), own @ [_, ..]) = (&mut scope.with_subqueries, &scope.subqueries[earlier..]) {
+                all.push(super::subquery::Joined::of(expr, &scalar, own));
+            }
         }
         Ok(scalar)
     }
@@ -72,6 +75,12 @@ impl Binder<'_> {
             Expr::CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.function(function),
+            Expr::Prefixed { prefix, value }
+                if prefix.value == DEFINITION
+                    && let Expr::Value(saved) = &**value =>
+            {
+                self.function_definition(&saved.value.clone().into_string().unwrap_or_default())
+            }
             _ => self.operator(expr),
         }
     }
@@ -86,6 +95,7 @@ impl Binder<'_> {
             ast::Value::Number(digits, _) => number(digits, self.edition),
             ast::Value::Boolean(value) => Ok(build::boolean(*value)),
             ast::Value::Null => Ok(build::null(&SqlType::Unknown)),
+            ast::Value::Placeholder(name) if let Some(arguments) = &self.arguments => arguments.numbered(name),
             ast::Value::Placeholder(name) => self.parameter(name),
             ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
                 Err(Error::unsupported(value))

@@ -172,8 +172,16 @@ impl Binder<'_> {
         use ast::TableFactor::{Derived, Function, NestedJoin, UNNEST};
         let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
         let (mut is_scalar, mut item) = (false, Item::Other);
+        let mention = match factor {
+            Function { name, args, alias, with_ordinality: false, .. } if !self.functions_named(name)?.is_empty() => {
+                Some(Mention { name, alias, args: Some(args) })
+            }
+            _ => Mention::of(factor)?,
+        };
+        let is_users =
+            matches!(mention, Some(Mention { name, args: Some(_), .. }) if !self.functions_named(name)?.is_empty());
         let (bound, table, alias) = match factor {
-            _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
+            _ if let Some(Mention { name, alias, args }) = mention => match args {
                 None => {
                     let site = Site::From { name: span_of(name), has_alias: alias.is_some() };
                     let earlier = self.names.mentions.len();
@@ -185,10 +193,10 @@ impl Binder<'_> {
                     (rows, Some(last_name(name)), alias)
                 }
                 Some([]) if let Some(rows) = self.rows_of_environment(name)? => (rows, Some(last_name(name)), alias),
-                Some(args) if is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
+                Some(args) if !is_users && is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
                     return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
                 }
-                Some(args) if !is_numbered && self.gives_one_value(&function_name(name)?) => {
+                Some(args) if !is_numbered && (is_users || self.gives_one_value(&function_name(name)?)) => {
                     let args = arguments(args)?;
                     let call = select_call(name, &args)?;
                     let row = self.within(Scope::of(before.to_vec()), |binder| binder.query(&call))?;
@@ -263,13 +271,23 @@ impl Binder<'_> {
             Kind::Index { .. } => {
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", relation.name)))
             }
+            Kind::Function => {
+                Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is a function", relation.name)))
+            }
             Kind::View => {
                 let bound = self.expand(relation)?;
                 let is_barrier = self.is_barrier(relation, &bound.tree);
                 Ok(if is_barrier { Bound { tree: bound.tree.fenced(), ..bound } } else { bound })
             }
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
-                self.compute(relation)
+                match relation.emission.as_ref().and_then(|emission| self.catalog.by_id(emission.closed)) {
+                    // No window closes within a transaction.
+                    Some(closed) => {
+                        let rows = self.get(Origin::Relation(closed.clone()), &closed.schema);
+                        relation.columns_among(closed, rows)
+                    }
+                    None => self.compute(relation),
+                }
             }
             _ => {
                 let schema = if self.is_for_arrow { relation.schema_for_arrow() } else { &relation.schema };
@@ -302,8 +320,9 @@ impl Binder<'_> {
         self.edition = self.catalog.edition_of(view.id).map_or(edition, |own| own.min(edition));
         let own = super::resolve::Names { inputs: view.inputs.clone(), is_settled: true, ..Default::default() };
         let names = std::mem::replace(&mut self.names, own);
+        let arguments = self.arguments.take();
         let bound = self.query(&query);
-        self.names = names;
+        (self.names, self.arguments) = (names, arguments);
         self.edition = edition;
         self.zones = zones;
         (self.scopes, self.with, self.named) = around;
@@ -313,7 +332,7 @@ impl Binder<'_> {
     }
 
     /// The rows that a materialized view would hold, where its query leaves a choice too. They have no order.
-    fn compute(&mut self, view: &Relation) -> Result<Bound> {
+    pub(super) fn compute(&mut self, view: &Relation) -> Result<Bound> {
         let session = self.session.take();
         let bound = self.expand(view);
         self.session = session;
@@ -380,6 +399,13 @@ impl<'a> Mention<'a> {
 fn select_call(function: &ast::ObjectName, args: &[&ast::Expr]) -> Result<Box<ast::Query>> {
     let blanks = Vec::from_iter((1..=args.len()).map(|number| format!("${number}")));
     let mut query = parse_query(&format!("SELECT {function}({})", blanks.join(", ")))?;
+    // The name keeps its place in the statement's text.
+    _ = crate::visit::visit_expressions_mut(&mut query, |part| {
+        if let ast::Expr::Function(call) = part {
+            call.name.clone_from(function);
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
     _ = crate::visit::visit_expressions_mut(&mut query, |part| {
         if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(blank), .. }) = part
             && let Some(index) = parameter_index(blank)

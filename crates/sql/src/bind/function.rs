@@ -24,6 +24,9 @@ impl Binder<'_> {
         {
             return self.array_of_subquery(query);
         }
+        if let Some(value) = self.user_function(function)? {
+            return Ok(value);
+        }
         let call = CallClauses::of(function)?;
         match (call.over, call.name.as_str()) {
             (Some(over), _) => self.window(&call, over),

@@ -115,6 +115,9 @@ impl Binder<'_> {
         let mut below = std::mem::take(&mut grouping.subqueries);
         below.append(&mut self.scope().subqueries);
         below.extend(subqueries.extract_if(.., |each| sets.iter().flatten().any(|key| each.is_used_by(key))));
+        let renaming = self.repeated_from(&Vec::from_iter(sets.iter().flatten()), subqueries);
+        let renamed = |scalar: &Scalar| if renaming.is_empty() { scalar.clone() } else { scalar.substitute(&renaming) };
+        grouping.bits.iter_mut().flat_map(|(_, args)| args).for_each(|arg| *arg = renamed(arg));
         let aggregates = grouping.aggregates.iter().map(|(column, _)| column.clone()).collect();
         if below.iter().any(|subquery| !subquery.rows.tree.free_columns().is_disjoint(&aggregates)) {
             return Err(Error::new(SqlState::GROUPING_ERROR, "aggregates are not allowed in GROUP BY"));
@@ -122,7 +125,7 @@ impl Binder<'_> {
         let input = self.attach(rows, below)?;
         let ungrouped = input.columns();
         let keys = self.define_keys(sets, &ungrouped)?;
-        let grouped = |scalar: &Scalar| in_terms_of(&keys, sets.len() == 1, scalar);
+        let grouped = |scalar: &Scalar| in_terms_of(&keys, sets.len() == 1, &renamed(scalar));
         let mut used = Columns::new();
         for scalar in scalars {
             *scalar = grouped(scalar);

@@ -53,11 +53,8 @@ impl Binder<'_> {
                 build::not(self.compare_exprs(left, Operator::IsNotDistinctFrom, right)?)
             }
             Expr::Between { expr, negated, low, high } => {
-                let (low, is_symmetric) = match &**low {
-                    Expr::Prefixed { prefix, value } if prefix.value == "SYMMETRIC" => (value, true),
-                    _ => (low, false),
-                };
-                let (value, low, high) = (self.expr(expr)?, self.expr(low)?, self.expr(high)?);
+                let (low, is_symmetric) = self.low_bound(low)?;
+                let (value, low, high) = (self.expr(expr)?, self.expr(&low)?, self.expr(high)?);
                 let swapped = is_symmetric.then(|| (high.clone(), low.clone()));
                 let mut within = |low, high| -> Result<Scalar> {
                     let above = self.compare(value.clone(), Operator::GtEq, low)?;
@@ -306,7 +303,7 @@ impl Binder<'_> {
             return self.quantified(value, &named, array, all);
         }
         let value = self.expr(value)?;
-        if !is_written_out(array) {
+        if !is_written_out(array, self.arguments.is_some()) {
             return self.quantified_by_value(value, op, array, all);
         }
         let items = self.array_items(array, &value.data_type())?.into_iter();

@@ -110,6 +110,7 @@ impl Binder<'_> {
 
     /// As [`Self::query`], but leaves the types of quoted literals and `NULL`s to the caller.
     pub(super) fn selection(&mut self, query: &ast::Query) -> Result<Selection> {
+        self.is_in_query = true;
         let clauses = QueryClauses::of(query)?;
         let earlier = self.drawn_constants;
         let selection = self.under_with(clauses.with, |binder| binder.limited(&clauses))?;

@@ -71,6 +71,8 @@ pub enum Site {
     Quoted(Span),
     /// Any other first argument of the sequence's function whose name is here.
     Computed(Span),
+    /// The name in a call, and for each argument the type that it is converted to, if it is.
+    Function(Span, Vec<Option<repr::SqlType>>),
     /// In the definition of a domain that the statement uses.
     Domain,
 }
@@ -289,7 +291,13 @@ impl<'a> Binder<'a> {
         Ok(bound)
     }
 
-    fn mention(&mut self, site: Site, written: WrittenName, id: RelationId, columns: Vec<(crate::ColumnId, String)>) {
+    pub(super) fn mention(
+        &mut self,
+        site: Site,
+        written: WrittenName,
+        id: RelationId,
+        columns: Vec<(crate::ColumnId, String)>,
+    ) {
         self.names.mentions.push(Mention { site, input: Input { written, id, columns } });
     }
 

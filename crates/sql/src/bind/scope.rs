@@ -48,6 +48,10 @@ pub struct Scope {
     pub has_sets: bool,
     /// Subqueries whose columns expressions use, and which are not joined in yet.
     pub subqueries: Vec<Subquery>,
+    /// The outputs and keys that have subqueries, as they are written and bound.
+    pub joined: Vec<(ast::Expr, Scalar)>,
+    /// With a `GROUP BY`, each expression that has subqueries. It may turn out to be a key.
+    pub with_subqueries: Option<Vec<super::subquery::Joined>>,
     /// `None` where aggregates are not allowed.
     pub grouping: Option<Grouping>,
     /// `None` where window functions are not allowed.
@@ -152,6 +156,7 @@ impl Binder<'_> {
             }
         }
         match table {
+            _ if let Some(value) = self.arguments.as_ref().and_then(|it| it.named(qualifiers, name)) => Ok(value),
             Some(table) => Err(no_table(table)),
             None => self.only_column_of(name),
         }

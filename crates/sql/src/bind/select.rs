@@ -5,6 +5,7 @@ use repr::SqlType;
 use super::from::Source;
 use super::group::Sets;
 use super::naming::output_name;
+use super::resolve::Site;
 use super::scope::{Grouping, Item, Name, Scope, name_all};
 use super::subquery::take_dependents;
 use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
@@ -125,14 +126,22 @@ impl Binder<'_> {
         let is_sets =
             |key: &ast::Expr| matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
         self.scope().has_sets = matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(is_sets));
+        let has_keys = matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if !keys.is_empty());
+        self.scope().with_subqueries = has_keys.then(Vec::new);
         (self.scope().grouping, self.scope().windows) = (Some(Grouping::default()), Some(Vec::new()));
         let mut written = Vec::new();
         for item in items {
+            let subqueries = self.scope().subqueries.len();
             self.add_outputs(item, &mut clauses.outputs)?;
             let expr = match item {
                 ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, alias: _ } => Some(expr),
                 _ => None,
             };
+            if let (Some(expr), Some((_, output))) = (expr, clauses.outputs.last())
+                && self.scope().subqueries.len() > subqueries
+            {
+                self.scope().joined.push((without_parentheses(expr).clone(), output.clone()));
+            }
             written.resize(clauses.outputs.len(), expr);
         }
         clauses.order = self.order_by(order_by, &clauses.outputs)?;
@@ -311,8 +320,26 @@ impl Binder<'_> {
             other if is_constant(other) => return Err(syntax(format!("{other} is a constant, and not a position"))),
             _ => None,
         };
-        let key = found.cloned().map_or_else(|| self.expr(key), Ok)?;
+        let key = found.cloned().map_or_else(|| self.unnamed_key(key), Ok)?;
         self.decide(key, &SqlType::Text)
+    }
+
+    /// Each call of a function that has a query gives a new column. So a key with one is the output or key that is written alike.
+    fn unnamed_key(&mut self, key: &ast::Expr) -> Result<Scalar> {
+        let (mentions, subqueries) = (self.names.mentions.len(), self.scope().subqueries.len());
+        // It is bound in any case, since a definition notes each place where it names something.
+        let own = self.expr(key)?;
+        let has_call = self.names.mentions[mentions..].iter().any(|it| matches!(it.site, Site::Function(..)));
+        let (scope, key) = (self.scope(), without_parentheses(key));
+        if !has_call || scope.subqueries.len() <= subqueries {
+            return Ok(own);
+        }
+        let Some((_, twin)) = scope.joined.iter().find(|(written, _)| written == key) else {
+            scope.joined.push((key.clone(), own.clone()));
+            return Ok(own);
+        };
+        scope.subqueries.truncate(subqueries);
+        Ok(twin.clone())
     }
 
     /// Applies an `ORDER BY` that can see only the outputs.

@@ -1,13 +1,16 @@
 //! Nothing new takes two values of a type that is only stored for different because their texts are, as `9` and `$9.00` are.
 //!
-//! Texts are compared only where PostgreSQL has printed them, in a source's own columns. A saved definition keeps its meaning.
+//! Texts are compared only where PostgreSQL has printed them, in a source's own columns. A saved view that compares others
+//! is planned as it was, so that its folder opens and its backup is restored, but it can't be read.
 
 use repr::SqlType;
 
+use super::stored::misreading;
 use super::{Binder, Bound};
+use crate::budget::Planning;
 use crate::catalog::{Relation, System};
 use crate::scalar::{Columns, Scalar};
-use crate::{Error, Result, SqlState};
+use crate::{Catalog, Error, Result, SqlState};
 
 /// Types with one text for each value, whoever writes it.
 const ALWAYS_ALIKE: [&str; 1] = ["ltree"];
@@ -18,8 +21,10 @@ const NEVER_ALIKE: [&str; 5] = ["numrange", "nummultirange", "cube", "vector", "
 pub struct Spellings {
     /// The columns whose values PostgreSQL has printed.
     printed: Columns,
-    /// Why the definition may be restored and read, but not made anew.
+    /// Why the definition may be restored, but not made anew.
     pub objection: Option<Error>,
+    /// The objection, if it tells rows apart by texts that PostgreSQL is not known to have printed.
+    pub by_text: Option<Error>,
 }
 
 /// The name of the stored type that `own` is or holds, if a value of it can be written in several ways.
@@ -52,7 +57,7 @@ impl Binder<'_> {
     pub(super) fn check_equality(&mut self, value: &Scalar) -> Result<()> {
         let own = value.data_type();
         let Some(name) = stored_with_spellings(&own) else { return Ok(()) };
-        if self.names.is_settled || self.is_printed(value) && !NEVER_ALIKE.contains(&name) {
+        if !self.is_in_own_text() || self.is_printed(value) && !NEVER_ALIKE.contains(&name) {
             return Ok(());
         }
         let refusal =
@@ -63,11 +68,27 @@ impl Binder<'_> {
         if self.is_one_off() {
             return Err(refusal);
         }
-        self.spellings.objection = Some(refusal);
+        (self.spellings.objection, self.spellings.by_text) = (Some(refusal.clone()), Some(refusal));
         Ok(())
     }
 
     fn is_printed(&self, value: &Scalar) -> bool {
         value.unmarked().as_column().is_some_and(|column| self.spellings.printed.contains(column))
+    }
+}
+
+impl Catalog {
+    /// Fails if `view`, or one that it rests on, tells rows apart by such texts. That is judged anew, since a restore makes a
+    /// source after the views of its tables.
+    pub(crate) fn check_spellings(&self, view: &Relation) -> Result<()> {
+        if !view.may_group_by_text {
+            return Ok(());
+        }
+        view.depends_on.iter().filter_map(|id| self.by_id(*id)).try_for_each(|input| self.check_spellings(input))?;
+        Planning::Replay.run(|| {
+            let mut binder = Binder::for_planning(self, view, None);
+            view.query()?.map(|query| binder.plan(&query)).transpose()?;
+            binder.spellings.by_text.map_or(Ok(()), |refusal| Err(misreading(view, &refusal)))
+        })
     }
 }

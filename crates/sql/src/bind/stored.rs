@@ -56,7 +56,7 @@ impl Binder<'_> {
     }
 
     /// Whether it binds a statement's or a definition's own words, and not those of a view that it names.
-    fn is_in_own_text(&self) -> bool {
+    pub(super) fn is_in_own_text(&self) -> bool {
         !self.names.is_settled || self.names.stored.is_some()
     }
 
@@ -111,6 +111,7 @@ impl Catalog {
     /// Fails if `relation` is a view that goes by the text of a stored type, or rests on one.
     pub(crate) fn stand_ins(&self, relation: &Relation) -> Result<StandIns> {
         relation.misreading.clone().map_or(Ok(()), Err)?;
+        self.check_spellings(relation)?;
         let notes = || self.connectors().map(|source| &source.stored_as_text).filter(|note| !note.is_empty());
         if notes().next().is_none() {
             return Ok(StandIns::new());

@@ -2,16 +2,20 @@
 //!
 //! `IN`, `ANY` and `ALL` become `EXISTS`: of a row for which the comparison is true, and of one for which it is NULL.
 
+use std::collections::BTreeMap;
+
 use datafusion::functions_aggregate::string_agg::string_agg_udaf;
 use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
+use super::select::without_parentheses;
 use super::sequence::sets_a_sequence;
 use super::{Binder, Bound, check_size, refuse, syntax};
 use crate::logical_plan::{Aggregate, Aggregator, Branch, Dependent, JoinKind, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::Rule;
 use crate::{Error, Result, ast};
 
 /// A guard that tests an earlier subquery copies all that is joined so far, so a chain of them doubles the tree each
@@ -29,6 +33,20 @@ pub struct Subquery {
     pub user: Scalar,
     /// What those two were within each operand of a test that it is a part of.
     in_operands: Vec<(Columns, Scalar)>,
+}
+
+/// An expression that has subqueries, with the columns of those.
+pub struct Joined {
+    written: ast::Expr,
+    value: Scalar,
+    columns: Vec<Column>,
+}
+
+impl Joined {
+    pub fn of(written: &ast::Expr, value: &Scalar, subqueries: &[Subquery]) -> Self {
+        let columns = subqueries.iter().map(|it| it.column.clone()).collect();
+        Self { written: without_parentheses(written).clone(), value: value.unmarked().clone(), columns }
+    }
 }
 
 /// A test of a subquery, before any `NOT`.
@@ -60,12 +78,31 @@ impl Subquery {
         scalar.uses_any(&self.read_through)
     }
 
+    fn read_also_through(&mut self, columns: &Columns) {
+        let so_far = (self.read_through.clone(), self.user.clone());
+        self.in_operands.extend(self.user.has_branches().then_some(so_far));
+        self.read_through.extend(columns.iter().cloned());
+    }
+
     /// Says that it is read only as a part of `scalar`, if it is read there.
     pub fn note_use(&mut self, scalar: &Scalar) {
         if self.is_used_by(scalar) {
             self.user = scalar.clone();
         }
     }
+}
+
+/// Appends those of a function's `body`. One of `earlier` that gives them an argument is read wherever they are.
+pub fn append_body(earlier: &mut Vec<Subquery>, body: Vec<Subquery>) {
+    let needs = Vec::from_iter(body.iter().map(|it| (it.rows.tree.free_columns(), &it.read_through)));
+    for argument in earlier.iter_mut() {
+        let readers = needs.iter().filter(|(needed, _)| !needed.is_disjoint(&argument.read_through));
+        let columns: Columns = readers.flat_map(|(_, columns)| columns.iter().cloned()).collect();
+        if !columns.is_empty() {
+            argument.read_also_through(&columns);
+        }
+    }
+    earlier.extend(body);
 }
 
 /// Takes out the subqueries that need any of `columns`, or may be spared by a test of them, or need a subquery that does.
@@ -119,8 +156,31 @@ impl Binder<'_> {
         self.attach(filtered, subqueries)
     }
 
+    /// Takes those of expressions that are written as one of `keys` is out of `subqueries`. Gives the key's columns for theirs.
+    pub(super) fn repeated_from(
+        &mut self,
+        keys: &[&Scalar],
+        subqueries: &mut Vec<Subquery>,
+    ) -> BTreeMap<Column, Scalar> {
+        let (all, mut renaming) = (self.scope().with_subqueries.take().unwrap_or_default(), BTreeMap::new());
+        let (of_keys, others): (Vec<_>, Vec<_>) = all.iter().partition(|it| keys.contains(&&it.value));
+        // Backwards, an expression comes before its parts.
+        for own in others.into_iter().rev() {
+            let is_after_groups = |column: &Column| subqueries.iter().any(|it| it.column == *column);
+            if let Some(key) =
+                of_keys.iter().find(|key| key.columns.len() == own.columns.len() && key.written == own.written)
+                && own.columns.iter().all(is_after_groups)
+                && self.gate.has(Rule::SubqueriesCanBeKeys)
+            {
+                subqueries.retain(|it| !own.columns.contains(&it.column));
+                renaming.extend(own.columns.iter().cloned().zip(key.columns.iter().map(Column::scalar)));
+            }
+        }
+        renaming
+    }
+
     pub(super) fn dependent<'a>(&'a mut self, source: &'a Tree) -> Dependent<'a> {
-        Dependent { ids: &mut self.ids, source, is_of_view: self.session.is_none() }
+        Dependent { ids: &mut self.ids, gate: &mut self.gate, source, is_of_view: self.session.is_none() }
     }
 
     /// Adds the columns of `subqueries` to `tree`.
@@ -229,12 +289,7 @@ impl Binder<'_> {
         let doubted = build::or(parts[1..].iter().map(|part| part.column.scalar()));
         let earlier = &mut self.scope().subqueries;
         let is_operand = |subquery: &&mut Subquery| !subquery.read_through.is_disjoint(&operands);
-        for subquery in earlier.iter_mut().filter(is_operand).chain(&mut parts) {
-            if subquery.user.has_branches() {
-                subquery.in_operands.push((subquery.read_through.clone(), subquery.user.clone()));
-            }
-            subquery.read_through.extend(columns.iter().cloned());
-        }
+        earlier.iter_mut().filter(is_operand).chain(&mut parts).for_each(|it| it.read_also_through(&columns));
         earlier.append(&mut parts);
         let truth = build::or([holds, build::and([doubted, build::null(&SqlType::Boolean)])]);
         if negated { build::not(truth) } else { truth }

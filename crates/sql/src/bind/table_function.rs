@@ -178,11 +178,23 @@ impl Binder<'_> {
             Some(offset) => self.cell(offset).and_then(|offset| self.origin_after(WINDOW_ORIGIN, &offset, &time))?,
             None => super::expr::quoted(WINDOW_ORIGIN.to_owned()),
         };
-        let mut start = self.bucket(&slide, &time, origin)?;
-        if hops > 1 {
+        let bucket = self.bucket(&slide, &time, origin)?;
+        let mut start = bucket.clone();
+        if let Some(starts) = self.few_starts(&tree, &time, &bucket, size_micros) {
+            let starts = self.rows(vec![starts]);
+            start = starts.columns[0].scalar();
+            let ends =
+                [(Operator::GtEq, start.clone()), (Operator::Lt, build::arithmetic(start.clone(), Add, size.clone())?)];
+            let holds = ends.map(|(operator, end)| build::test(time.clone(), operator, end));
+            tree = tree.join(JoinKind::Inner, starts.tree, holds.into());
+        } else if hops > 1 {
             let back = (0..hops).map(|hop| build::arithmetic(slide.clone(), Multiply, build::literal(hop)));
             let back = self.rows(vec![back.collect::<Result<_>>()?]);
-            tree = tree.filter(vec![build::not(build::is_null(time))]).join(JoinKind::Inner, back.tree, Vec::new());
+            tree = tree.filter(vec![build::not(build::is_null(time.clone()))]).join(
+                JoinKind::Inner,
+                back.tree,
+                Vec::new(),
+            );
             start = build::arithmetic(start, Subtract, back.columns[0].scalar())?;
         }
         let mut computed = Vec::new();
@@ -190,7 +202,7 @@ impl Binder<'_> {
             computed.push((self.ids.column(name, value.data_type()), value));
         }
         outputs.extend(computed.iter().map(|(column, _)| (column.name.to_string(), column.clone())));
-        Ok(Bound { tree: tree.map(computed), outputs, order })
+        Ok(Bound { tree: self.note_windows(tree.map(computed), &time, &bucket, size_micros), outputs, order })
     }
 
     /// Each of a relation's rows once, and then its count.
@@ -199,7 +211,7 @@ impl Binder<'_> {
         let no_name = || Error::new(SqlState::UNDEFINED_FUNCTION, format!("{function}() takes one quoted name"));
         self.relation_quoted(name.as_text().ok_or_else(no_name)?, Site::Signed(call), |binder, relation| {
             refuse(&[(
-                matches!(relation.kind, Kind::View | Kind::Index { .. }),
+                matches!(relation.kind, Kind::View | Kind::Index { .. } | Kind::Function),
                 &format!("{function}() of a plain view or an index"),
             )])?;
             binder.named.insert(relation.id);

@@ -94,6 +94,7 @@ impl<'a> InsertClauses<'a> {
 
 impl Binder<'_> {
     pub fn write(&mut self, statement: &ast::Statement) -> Result<BoundWrite> {
+        self.is_in_query = true;
         match statement {
             ast::Statement::Insert(insert) => self.insert(InsertClauses::of(insert)?),
             ast::Statement::Update(update) => self.update(update),
@@ -298,6 +299,7 @@ impl Binder<'_> {
             return Err(Error::unsupported(format!("changing {target}")));
         };
         let table = self.table(name)?;
+        table.require_may_retract()?;
         self.effects.privileges = vec![if assignments.is_some() { Privilege::Update } else { Privilege::Delete }];
         let Bound { tree, outputs, .. } = self.get(Origin::Relation(table.clone()), &table.schema);
         let old: Vec<_> = outputs.iter().map(|(_, column)| column.clone()).collect();
@@ -505,7 +507,7 @@ impl Binder<'_> {
         })
     }
 
-    fn convert_for(&mut self, value: Scalar, name: &str, to: &SqlType) -> Result<Scalar> {
+    pub(super) fn convert_for(&mut self, value: Scalar, name: &str, to: &SqlType) -> Result<Scalar> {
         let value = self.decide_to_store(value, to)?;
         if !types::assignable(&value.data_type(), to) {
             let from = value.data_type();

@@ -11,6 +11,7 @@ use crate::functions::Internal;
 use crate::kernel::{Arithmetic, Kernel, Zoned, array};
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::types::{INTERVAL, TIMESTAMP, timestamptz};
+use crate::version_gate::Rule;
 use crate::{Result, Zone};
 
 /// The zones that a query is bound in. They differ within a plain view, as in PostgreSQL: its literals were read when
@@ -120,6 +121,16 @@ impl Binder<'_> {
             Arithmetic::Add if moves_left => self.add_interval(left, right),
             Arithmetic::Add if self.is_zoned(&right) && left.data_type() == INTERVAL => self.add_interval(right, left),
             Arithmetic::Subtract if moves_left => self.add_interval(left, build::negate(right)?),
+            // A view solves for the time at which such a difference passes a bound, and never computes it.
+            Arithmetic::Subtract
+                if [&left, &right].iter().all(|it| matches!(it.data_type(), SqlType::Date | SqlType::Timestamp(_)))
+                    && left.uses_now() != right.uses_now()
+                    && self.gate.has(Rule::SpansFromNowAreFinite) =>
+            {
+                let finite = |time: Scalar| if time.uses_now() { time } else { build::finite(time) };
+                let [left, right] = self.as_instants([left, right]).map(finite);
+                build::arithmetic(left, op, right)
+            }
             _ => {
                 let [left, right] = self.as_instants([left, right]);
                 build::arithmetic(left, op, right)

@@ -47,7 +47,7 @@ impl Catalog {
         let path = &statement.path;
         // As in PostgreSQL, `ALTER TABLE` serves for any relation and for sequences.
         let definition = match (self.definition_on(name, path), self.object_named(SEQUENCE, name, path)) {
-            (Ok(found), _) if noun == "table" || noun == found.kind.noun() => found,
+            (Ok(found), _) if noun == "table" && found.kind != Kind::Function || noun == found.kind.noun() => found,
             (_, Ok(sequence)) if noun == "table" || noun == SEQUENCE => {
                 return self.alter_object(sequence, actions, statement);
             }
@@ -58,16 +58,17 @@ impl Catalog {
             return Ok(Altered::nothing());
         }
         let relation = self.planned(definition.id)?;
-        self.check_has_no_source(relation)?;
-        match self.new_name_of(&definition.name, actions)? {
-            Some(name) => self.rename(definition, name).map(Altered::to),
-            None if relation.is_table() => self.alter_table(relation, actions, statement),
-            None if let (Kind::MaterializedView, [Action::SetOptions(changes)]) = (relation.kind, actions) => {
-                self.set_view_options(relation, changes)
+        self.alter_with_source(relation, actions, &statement.zone, || {
+            match self.new_name_of(&definition.name, actions)? {
+                Some(name) => self.rename(definition, name).map(Altered::to),
+                None if relation.is_table() => self.alter_table(relation, actions, statement),
+                None if let (Kind::MaterializedView, [Action::SetOptions(changes)]) = (relation.kind, actions) => {
+                    self.set_view_options(relation, changes)
+                }
+                None => Err(Error::unsupported(format!("this change to a {}", relation.kind.noun()))
+                    .with_hint("It can be renamed, moved to another schema, or replaced.")),
             }
-            None => Err(Error::unsupported(format!("this change to a {}", relation.kind.noun()))
-                .with_hint("It can be renamed, moved to another schema, or replaced.")),
-        }
+        })
     }
 
     /// Whether `actions` ask nothing but an `OWNER TO` that changes nothing. Fails for any other `OWNER TO`.
@@ -284,7 +285,7 @@ impl Draft<'_> {
             }
             Action::SetOptions(options) => {
                 for (name, value) in options {
-                    self.needs_rewrite |= ["key", "expires_at", "timezone"].contains(&name.as_str());
+                    self.needs_rewrite |= ["key", "expires_at", "timezone", "append_only"].contains(&name.as_str());
                     self.table.options.retain(|(other, _)| other != name);
                     self.table.options.extend(value.clone().map(|value| (name.clone(), value)));
                 }
@@ -383,13 +384,14 @@ impl Draft<'_> {
         let name = &column.name;
         let key = self.table.primary_key().map(|key| key.columns.clone()).or_else(|| self.table.named_key());
         let expressions = self.table.columns.iter().filter_map(|it| it.generated.as_deref());
-        let mut expressions = expressions.chain(self.table.option("expires_at"));
+        let mut expressions =
+            expressions.chain(["expires_at", super::WATERMARK].into_iter().filter_map(|it| self.table.option(it)));
         refuse(&[
             (self.table.columns.is_empty(), "a table with no columns"),
             (key.is_some_and(|key| key.contains(name)), "dropping a column of a table's key"),
             (
                 expressions.any(|it| names_column(it, name)),
-                "dropping a column that expires_at or a generated column uses",
+                "dropping a column that expires_at, a watermark or a generated column uses",
             ),
         ])?;
         self.table.constraints.retain(|constraint| !constraint.uses(name));

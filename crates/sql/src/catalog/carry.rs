@@ -106,7 +106,15 @@ impl Carrier {
         let (positions, values): (Vec<_>, Vec<_>) = self.values()?.into_iter().unzip();
         let values = evaluate_in_order(&values.into_iter().collect::<Result<Vec<_>>>()?, &rows)?;
         columns.extend(positions.into_iter().map(|at| self.new.schema.field(at).name().as_str()).zip(values));
-        self.new.assign(&RecordBatch::try_from_iter(columns)?, Some(self.now))
+        // Rows expire from an append-only table too, and then from its successor.
+        let counts = columns.remove(DIFF).filter(|_| self.new.is_append_only);
+        columns.extend(counts.is_none().then(|| (DIFF, signed.column(schema.fields().len()).clone())));
+        let carried = self.new.assign(&RecordBatch::try_from_iter(columns)?, Some(self.now))?;
+        let Some(counts) = counts else { return Ok(carried) };
+        Ok(RecordBatch::try_new(
+            carried.schema(),
+            [&carried.columns()[..carried.num_columns() - 1], &[counts]].concat(),
+        )?)
     }
 }
 

@@ -7,7 +7,7 @@ use arrow::datatypes::Int64Type;
 use super::Relation;
 use crate::bind::Binder;
 use crate::budget::Planning;
-use crate::scalar::{Column, Evaluator, Scalar, schema_of};
+use crate::scalar::{Column, Evaluator, Scalar, build, schema_of};
 use crate::{Error, Result, SqlState, SqlType, parse_expression};
 
 #[derive(Clone, Debug)]
@@ -72,14 +72,23 @@ impl Relation {
                 continue;
             };
             let row = is_added.values().set_indices().nth(failed).unwrap_or(failed);
-            let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", self.name);
-            return Err(Error::new(SqlState::new(b"23514"), message).with_detail(format!("It is row {row}.")));
+            return Err(self.violation(name).with_detail(format!("It is row {row}.")));
         }
         Ok(())
     }
-}
 
-impl Relation {
+    /// For each check, the condition that `row` breaks it, and the error.
+    pub(crate) fn violations(&self, row: &[Column]) -> impl Iterator<Item = (Scalar, Error)> {
+        self.checks.iter().map(|Check { name, condition }| {
+            (build::not(condition.rewrite(&|part| Some(row[part.as_column()?.id].scalar()))), self.violation(name))
+        })
+    }
+
+    fn violation(&self, check: &str) -> Error {
+        let message = format!("new row for relation \"{}\" violates check constraint \"{check}\"", self.name);
+        Error::new(SqlState::CHECK_VIOLATION, message)
+    }
+
     /// The conditions of a table's checks, and the values of its generated columns.
     pub(crate) fn computed_for_each_row(&self) -> impl Iterator<Item = &Scalar> {
         let generated = self.rules.iter().filter_map(|rule| rule.generated.as_ref());

@@ -44,7 +44,7 @@ pub struct Connector {
     pub created: Option<Time>,
     /// What its tasks must remember. Only a sink's columns mean something to this crate.
     pub notes: BTreeMap<String, String>,
-    /// How many times a source has started over with a new snapshot.
+    /// How many times its tasks have been told to start over. A PostgreSQL source then takes a new snapshot.
     pub reloads: u32,
     /// Whether the last of them, or the first, has yet to take effect.
     pub is_loading: bool,
@@ -260,6 +260,7 @@ impl Catalog {
     /// type's text.
     pub fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
         relations.iter().try_for_each(|relation| self.check_not_paused(relation))?;
+        self.check_windows_close(relations)?;
         relations.iter().try_for_each(|relation| self.stand_ins(relation).map(drop))?;
         let is_unreadable = |why: &Unreadable| !matches!(why, Unreadable::Before(loaded) if *loaded <= time);
         if !self.connectors().any(|source| source.unreadable.values().any(is_unreadable)) {

@@ -20,7 +20,8 @@ use super::{
 use crate::bind::stored::misreading;
 use crate::bind::{Binder, Bound, refuse};
 use crate::lowering::{Maintainer, Offer};
-use crate::statement::{identifier, parse_view};
+use crate::statement::{CREATE_FUNCTION, emits_on_close, identifier, parse_view};
+use crate::version_gate::VersionGate;
 use crate::{Alter, DIFF, Error, Result, SqlState, budget};
 
 /// Subscriptions add columns with these names.
@@ -139,13 +140,20 @@ impl Catalog {
         }
         self.bind_table(&mut binder, table, &mut form)?;
         table.retain = options.retain;
+        table.is_append_only = options.is_append_only.unwrap_or(table.watermark.is_some());
+        if table.watermark.is_some() && !table.is_append_only {
+            return Err(invalid("a table with a watermark must be append-only"));
+        } else if table.is_append_only && primary.is_some() {
+            return Err(invalid("an append-only table can have no PRIMARY KEY, by which a row replaces another")
+                .with_hint("WITH (key = '...') gives it a key for lookups."));
+        }
         table.form = Form::Table(Arc::new(form));
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
         table.inputs = binder.inputs_to_save().into();
         table.alike_in = binder.gate.alike;
-        table.objection = binder.objection.take();
+        table.objection = binder.objection.take().or(binder.spellings.objection.take());
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
         }
@@ -175,6 +183,7 @@ impl Catalog {
             _ if primary.is_some() => plan.add_upsert_table(id, stored)?,
             _ => plan.add_table(id, stored)?,
         }
+        plan.set_only_grows(id, table.only_grows());
         table.layout = Some(Layout::keyed(plan, id, key, sort_keyed, width));
         Ok(())
     }
@@ -195,6 +204,9 @@ impl Catalog {
         if options.expires_at.is_some() {
             return Err(invalid("expires_at is only for a table").with_hint("A view can compare with now()."));
         }
+        if options.watermark.is_some() || options.is_append_only.is_some() {
+            return Err(invalid("watermark and append_only are only for a table"));
+        }
         view.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::for_planning(self, view, path);
         binder.has_barriers = definition.has_barriers;
@@ -204,6 +216,10 @@ impl Catalog {
         let bound = binder.plan(&statement.query)?;
         let inherited = binder.named.iter().find_map(|id| self.by_id(*id)?.misreading.clone());
         view.misreading = binder.objection.as_ref().map(|refusal| misreading(view, refusal)).or(inherited.clone());
+        let named = Vec::from_iter(binder.named.iter().filter_map(|id| self.by_id(*id)));
+        view.may_group_by_text = binder.spellings.by_text.is_some() || named.iter().any(|it| it.may_group_by_text);
+        let inherited =
+            inherited.or_else(|| path.and_then(|_| named.iter().find_map(|it| self.check_spellings(it).err())));
         let own = binder.objection.take().or(inherited).or(binder.spellings.objection.take());
         let objection = |path| own.or_else(|| self.objection_to_text(view, path, &statement.query, &bound));
         view.objection = path.and_then(objection);
@@ -211,7 +227,8 @@ impl Catalog {
         view.asks_for_zone = binder.asked_for_zone;
         view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
         view.inputs = binder.inputs_to_save().into();
-        view.alike_in = binder.gate.alike;
+        let gate = binder.gate;
+        view.alike_in = gate.alike;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
@@ -223,14 +240,18 @@ impl Catalog {
         view.schema = schema(bound.outputs.iter().enumerate().map(field).collect())?;
         view.column_ids = (0..).map(ColumnId).take(bound.outputs.len()).collect();
         if !statement.materialized {
-            view.kind = Kind::View;
+            view.kind = if view.sql.starts_with(CREATE_FUNCTION) { Kind::Function } else { Kind::View };
             refuse(&[(options.key.is_some() || options.retain.is_some(), "WITH on a plain view")])?;
             options.check_has_no_pace()?;
             return Ok(Vec::new());
         }
         refuse(&[(bound.outputs.is_empty(), "a view with no columns")])?;
         let key = options.key.map(|key| positions(view, &key)).transpose()?;
-        let (layout, accepted) = self.lower_view(view, &bound, key, offers)?;
+        let bound = match emits_on_close(&view.sql) {
+            true => self.bind_emission(view, definition, &statement.query)?,
+            false => bound,
+        };
+        let (layout, accepted) = self.lower_view(view, &bound, key, offers, gate)?;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
@@ -251,12 +272,14 @@ impl Catalog {
         bound: &Bound,
         key: Option<Vec<usize>>,
         offers: &[Offer],
+        gate: VersionGate,
     ) -> Result<(Layout, Vec<Offer>)> {
         let before = (!budget::is_replaying()).then(|| self.plan.clone());
         let mut lower = |plan: &mut Arc<_>, offers: &[Offer]| -> Result<_> {
-            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers);
+            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers, gate);
             let layout = maintainer.view(bound, key.clone())?;
             let (accepted, wider) = (maintainer.accepted(), maintainer.wider_offers());
+            view.alike_in = maintainer.gate.alike;
             view.offers = maintainer.made;
             view.warnings = Vec::from_iter(maintainer.meets_all_pairs.then(|| ALL_PAIRS.to_owned()));
             Ok(((layout, accepted), wider))
@@ -289,7 +312,8 @@ impl Catalog {
         let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;
-            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[]).view(&rows, Some(key))?;
+            let gate = VersionGate::new(self.binding_version());
+            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[], gate).view(&rows, Some(key))?;
             index.layout = Some(Layout { fallible: source.fallible.clone(), ..layout });
             return Ok(());
         }

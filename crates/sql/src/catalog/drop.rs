@@ -56,6 +56,9 @@ impl Catalog {
             Ok(relation) => Err(wrong_kind(&relation.name.to_string(), noun)
                 .with_hint(format!("Use DROP {}.", relation.kind.noun().to_uppercase()))),
             Err(missing) if noun == "index" => Err(Error { sqlstate: UNDEFINED_OBJECT, ..missing }),
+            Err(_) if noun == "function" => {
+                Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")))
+            }
             Err(missing) => Err(missing),
         }
     }
@@ -140,7 +143,10 @@ impl Catalog {
             noun: relation.kind.noun(),
             name: &relation.name,
             depends_on: &relation.depends_on,
-            owner: relation.owner.or((!relation.is_visible()).then(|| relation.lineage())),
+            owner: match relation.is_visible() {
+                true => relation.owner.or_else(|| Some(self.owner_of_companion(&relation.name)?.lineage)),
+                false => relation.owner.or(Some(relation.lineage())),
+            },
             follows: matches!(relation.kind, Kind::Index { .. }) || !relation.is_visible(),
         });
         let objects = self.objects().map(|object| Node {

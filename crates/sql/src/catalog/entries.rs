@@ -11,6 +11,7 @@ use repr::{Parity, RelationId, Time, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::event_time::Progress;
 use super::former_names::NameLog;
 use super::staged_writes::StagedWrites;
 use super::upgrade::{VersionHistory, require_version};
@@ -22,6 +23,7 @@ const VERSIONS: &str = "versions";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const STAGED_WRITES_PREFIX: &str = "staged writes/";
+const PROGRESS_PREFIX: &str = "event time/";
 const FORMER_NAMES_PREFIX: &str = "former names/";
 const OBJECT_PREFIX: &str = "object/";
 const USER_PREFIX: &str = "user/";
@@ -45,6 +47,8 @@ impl Catalog {
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
         let staged = changed(&earlier.staged_writes, &self.staged_writes);
         let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
+        let progress = changed(&earlier.progress, &self.progress);
+        let progress = progress.map(|(id, bytes)| (format!("{PROGRESS_PREFIX}{}", id.0), bytes));
         let name_logs = self.name_logs_after(earlier);
         let former_names = changed(&earlier.name_logs, &name_logs);
         let former_names = former_names.map(|(id, bytes)| (format!("{FORMER_NAMES_PREFIX}{}", id.0), bytes));
@@ -69,6 +73,7 @@ impl Catalog {
             .chain(self.covers_exposed(earlier).then(|| (ERASE_ENTRY.to_owned(), Some(Bytes::new()))))
             .chain(users)
             .chain(staged)
+            .chain(progress)
             .chain(former_names)
             .chain(next_id)
             .chain(versions)
@@ -88,14 +93,16 @@ impl Catalog {
         }
     }
 
-    /// Whether nothing but sequences has changed since `earlier`. Even a change that was undone has used up an id, or has
+    /// Whether nothing but sequences and event time has changed since `earlier`. Even a change that was undone has used up an id, or has
     /// rewritten an entry.
-    pub fn only_advances_sequences(&self, earlier: &Self) -> bool {
+    pub fn only_advances(&self, earlier: &Self) -> bool {
         let is_sequence = |name: &str| {
             let id = RelationId(name.strip_prefix(OBJECT_PREFIX)?.parse().ok()?);
             earlier.object(id)?.sequence().and(self.object(id)?.sequence())
         };
-        self.entries_since(earlier).iter().all(|(name, _)| is_sequence(name).is_some())
+        self.entries_since(earlier)
+            .iter()
+            .all(|(name, _)| is_sequence(name).is_some() || name.starts_with(PROGRESS_PREFIX))
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -140,6 +147,14 @@ impl Catalog {
                     if let Some((time, bytes)) = entry {
                         let record = decode::<StagedWrites>(name, bytes)?.written_at(time);
                         catalog.staged_writes.insert(decode(name, id.as_bytes())?, Arc::new(record));
+                    }
+                }
+                (None, None, entry) if let Some(lineage) = name.strip_prefix(PROGRESS_PREFIX) => {
+                    let lineage = decode(name, lineage.as_bytes())?;
+                    let earlier = catalog.progress.remove(&lineage);
+                    if let Some((time, bytes)) = entry {
+                        let progress = decode::<Progress>(name, bytes)?.written_at(time, earlier.as_ref());
+                        catalog.progress.insert(lineage, Arc::new(progress));
                     }
                 }
                 (None, None, entry) if let Some(lineage) = name.strip_prefix(FORMER_NAMES_PREFIX) => {

@@ -47,7 +47,7 @@ impl Expiry {
         Ok(self.evaluate(&has_expired, signed)?.as_boolean().clone())
     }
 
-    fn is_before(&self, time: Time) -> Scalar {
+    pub(super) fn is_before(&self, time: Time) -> Scalar {
         build::test(self.instant.clone(), Operator::Lt, build::instant(time))
     }
 

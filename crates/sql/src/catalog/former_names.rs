@@ -12,7 +12,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, ColumnId, Kind, QualifiedName, Relation};
+use super::{Altered, Catalog, ColumnId, QualifiedName, Relation};
 use crate::{Error, Prepared, Result, SqlState};
 
 /// How many changes are kept for each lineage.
@@ -305,7 +305,7 @@ impl Catalog {
 
     /// Whether a subscriber can go on from the version `old` to the next. A plain view's query is part of its scan.
     pub fn can_follow(&self, old: &Relation) -> bool {
-        old.kind != Kind::View || self.retirement(old.id).is_some_and(|it| !it.has_other_query)
+        !old.kind.is_inlined() || self.retirement(old.id).is_some_and(|it| !it.has_other_query)
     }
 
     /// `version`, or the one before it that `time` belongs to, as far as those are kept and can be followed.

@@ -189,7 +189,9 @@ impl Catalog {
         let Some(owner) = self.owner_of(view.lineage).or(view.lineage.is_provisional().then_some(reader)) else {
             return Ok(());
         };
-        let is_closed = |it: &&Arc<Relation>| !it.lineage.is_provisional() && !owner.has(Privilege::Select, it.lineage);
+        let is_closed = |it: &&Arc<Relation>| {
+            it.kind != Kind::Function && !it.lineage.is_provisional() && !owner.has(Privilege::Select, it.lineage)
+        };
         let Some(input) = inputs.iter().find(is_closed) else { return Ok(()) };
         let message = format!(
             "permission denied: \"{}\" reads \"{}\", on which its owner \"{}\" lacks SELECT",

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 
+use super::event_time::{APPEND_ONLY, WATERMARK};
 use super::pace::{BACKPRESSURE, PAUSED};
 use crate::scalar::{Evaluator, build};
 use crate::statement::identifier;
@@ -17,6 +18,8 @@ pub struct Options {
     /// Whether `on_conflict` is `'replace'`, and not `'error'`.
     pub replaces: Option<bool>,
     pub expires_at: Option<String>,
+    pub watermark: Option<String>,
+    pub is_append_only: Option<bool>,
     pub zone: Option<Zone>,
     pub is_paused: Option<bool>,
     pub has_backpressure: Option<bool>,
@@ -65,6 +68,10 @@ impl Options {
                     parsed.has_backpressure = Some(flag(&text).ok_or_else(invalid)?);
                 }
                 "expires_at" if parsed.expires_at.is_none() => parsed.expires_at = Some(text),
+                WATERMARK if parsed.watermark.is_none() => parsed.watermark = Some(text),
+                APPEND_ONLY if parsed.is_append_only.is_none() => {
+                    parsed.is_append_only = Some(flag(&text).ok_or_else(invalid)?);
+                }
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
                 "on_conflict" if parsed.replaces.is_none() => match text.to_ascii_lowercase().as_str() {

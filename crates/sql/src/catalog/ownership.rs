@@ -36,7 +36,8 @@ impl Catalog {
         }
         if let Some(view) = altered.created.and_then(|id| after.by_id(id)).filter(|it| it.form == Form::View) {
             let inputs = view.depends_on.iter().filter_map(|id| after.by_id(*id));
-            user.check_each(&Vec::from_iter(inputs.map(|input| (Privilege::Select, input.clone()))))?;
+            owner.check_each(&Vec::from_iter(inputs.map(|input| (Privilege::Select, input.clone()))))?;
+            after.check_may_close(&owner, view)?;
         }
         if owner != *user {
             after.forget_lost_grants(&mut owner);

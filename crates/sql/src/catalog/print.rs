@@ -19,7 +19,7 @@ use super::{
 use crate::bind::{Binder, Mention, Names, Site};
 use crate::budget::Planning;
 use crate::statement::{Calls, parse_type, parse_view, spliced, with_name};
-use crate::types::{Declared, can_be_hidden, serial_type};
+use crate::types::{Declared, EXTENSION_TYPES, can_be_hidden, serial_type};
 use crate::{Result, ast, parse_expression, quote_identifier, quote_literal, spelled};
 
 /// How the names of relations, types and sequences are written.
@@ -319,14 +319,19 @@ impl Catalog {
                 Site::Computed(function) => {
                     (calls.first_argument(function)?, format!("{}::regclass", quote_literal(&spelling.of(name))))
                 }
-                Site::From { .. } | Site::Windowed(_) | Site::Signed(_) | Site::Domain => return None,
+                Site::From { .. } | Site::Windowed(_) | Site::Signed(_) | Site::Domain | Site::Function(..) => {
+                    return None;
+                }
             };
             (new != input.written.sql()).then_some((span, new))
         };
         let shortened = names.overqualified.iter().map(|(span, last)| (*span, spelled(last)));
-        let hidden = names.built_in.iter().filter(|(_, name)| self.hidden_types().any(|hidden| hidden == name));
-        let hidden = hidden.map(|(span, name)| (*span, format!("pg_catalog.{name}")));
-        names.mentions.iter().filter_map(edit).chain(shortened).chain(hidden).collect()
+        let built_in = names.built_in.iter().filter_map(|(span, name)| match spelling {
+            _ if self.hidden_types().any(|hidden| hidden == name) => Some((*span, format!("pg_catalog.{name}"))),
+            Spelling::InFull if EXTENSION_TYPES.contains(&&**name) => Some((*span, format!("{PUBLIC}.{name}"))),
+            _ => None,
+        });
+        names.mentions.iter().filter_map(edit).chain(shortened).chain(built_in).collect()
     }
 
     /// The built-in types whose names a user's types have taken.

@@ -127,11 +127,13 @@ impl Catalog {
                 });
                 let checks = BTreeSet::from_iter(relation.checks.iter().map(|check| check.condition.to_string()));
                 let expiry = relation.expiry.as_ref().map(|expiry| expiry.instant.to_string());
+                let watermark = relation.watermark.as_ref().map(|it| (it.column, it.delay));
                 meaning.extend([
                     ("other types or sequences", self.names_of_objects(&relation.depends_on)),
                     ("other defaults or limits", format!("{:?}", Vec::from_iter(rules))),
                     ("other checks", format!("{checks:?}")),
                     ("another expiry", format!("{expiry:?}")),
+                    ("another watermark", format!("{} {watermark:?}", relation.is_append_only)),
                 ]);
             }
         }

@@ -28,6 +28,8 @@ pub enum Kind {
     Index {
         on: RelationId,
     },
+    /// A user's function. It stores nothing either, and its one column is its result.
+    Function,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,10 @@ pub struct Relation {
     /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
     pub refuses_duplicates: bool,
     pub expiry: Option<super::expiry::Expiry>,
+    /// Whether writers can only add rows.
+    pub is_append_only: bool,
+    pub watermark: Option<super::event_time::Watermark>,
+    pub emission: Option<super::Emission>,
     /// What its definition says that could not be bound, and so is not done.
     pub(crate) warnings: Vec<String>,
     pub(crate) checks: Vec<super::check::Check>,
@@ -69,6 +75,8 @@ pub struct Relation {
     pub(crate) objection: Option<Error>,
     /// Why a view can't be read: it or one that it rests on sorts or searches a stored type by its text.
     pub(crate) misreading: Option<Error>,
+    /// Whether it, or one that it rests on, told a stored type's values apart by their texts when it was planned.
+    pub(crate) may_group_by_text: bool,
     pub(crate) stand_ins: crate::bind::stored::KnownStandIns,
     /// Whether it would mean something else in the current edition, once a tool has asked.
     pub(crate) needs_its_edition: std::sync::OnceLock<bool>,
@@ -187,6 +195,9 @@ impl Relation {
             has_backpressure: false,
             refuses_duplicates: false,
             expiry: None,
+            is_append_only: false,
+            watermark: None,
+            emission: None,
             checks: Vec::new(),
             warnings: Vec::new(),
             sql: definition.sql.clone(),
@@ -194,6 +205,7 @@ impl Relation {
             asks_for_zone: false,
             objection: None,
             misreading: None,
+            may_group_by_text: false,
             stand_ins: Default::default(),
             needs_its_edition: std::sync::OnceLock::new(),
             grouped_by_key: Vec::new(),
@@ -265,7 +277,7 @@ impl Relation {
 }
 
 impl Kind {
-    pub(crate) const NOUNS: [&str; 4] = ["table", "materialized view", "view", "index"];
+    pub(crate) const NOUNS: [&str; 5] = ["table", "materialized view", "view", "index", "function"];
 
     /// What it is called in SQL.
     pub fn noun(self) -> &'static str {
@@ -274,6 +286,12 @@ impl Kind {
             Self::MaterializedView => "materialized view",
             Self::View => "view",
             Self::Index { .. } => "index",
+            Self::Function => "function",
         }
+    }
+
+    /// Whether its definition is bound in the place of its name.
+    pub fn is_inlined(self) -> bool {
+        matches!(self, Self::View | Self::Function)
     }
 }

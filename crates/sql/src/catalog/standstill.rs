@@ -1,4 +1,4 @@
-//! While a source takes a snapshot, and until it has caught up after that, its tables *stand still* at an old commit of the upstream.
+//! While a source is paused, stopped or takes a snapshot, and until it has caught up, its tables *stand still* at an old commit of the upstream.
 //!
 //! By themselves they are then still right. Beside the clock, or a table that moves on, they would show what never was: a trip
 //! that is overdue, though it has arrived. So nothing that reads both can be read at those times, then or later.
@@ -29,7 +29,9 @@ impl Connector {
     /// Takes note of the tick that has committed it as it is.
     pub(super) fn stamp(&mut self, time: Time) {
         self.created.get_or_insert(time);
-        let has_stopped = self.failure.is_some() && self.system == System::Postgres && !self.tables().is_empty();
+        // A restored cluster is old as a whole, and is there to be looked at.
+        let is_halted = self.failure.is_some() || self.is_paused && !self.is_from_backup;
+        let has_stopped = is_halted && self.system == System::Postgres && !self.tables().is_empty();
         self.is_behind |= self.is_loading || has_stopped;
         for (table, why) in &mut self.unreadable {
             if *why == Unreadable::Loading && !self.is_loading && !self.unsettled.contains_key(table) {
@@ -63,6 +65,24 @@ impl Catalog {
         found.map_or(Ok(()), |(standstill, why)| Err(standstill.refusal(&why)))
     }
 
+    /// For a dump or a transaction, which reads its tables one by one at the same `time`. Fails if that would put one that is
+    /// behind beside another of its source.
+    pub fn check_sources_whole(&self, is_read: impl Fn(&Relation) -> bool, time: Time) -> Result<()> {
+        let read = |lineage: &RelationId| self.current(*lineage).filter(|table| is_read(table));
+        for source in self.connectors() {
+            for (lineage, standstills) in &source.table_standstills {
+                if let Some(standstill) = standstills.iter().find(|it| it.has_any_of(time, time))
+                    && let Some(still) = read(lineage)
+                    && let Some(other) = source.tables().iter().filter(|other| *other != lineage).find_map(read)
+                {
+                    let why = format!("table \"{}\" can't be read together with table \"{}\"", still.name, other.name);
+                    return Err(standstill.refusal(&why));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The first ticks that a subscriber of `relations` must pass over, if any is later than `after` and no later than `through`.
     /// Fails if they have not ended by the `committed` time.
     pub fn ticks_out_of_step(
@@ -81,7 +101,8 @@ impl Catalog {
     /// Whether one of the tables beneath `relations` is behind the rest of its source, which goes on.
     pub fn has_table_behind(&self, relations: &[Arc<Relation>]) -> bool {
         let is_behind = |table: &&Arc<Relation>| {
-            self.source_of(table.lineage).is_some_and(|source| !source.is_behind && source.stands_still(table.lineage))
+            let going_on = self.source_of(table.lineage).filter(|it| !it.is_loading && it.failure.is_none());
+            going_on.and_then(|source| source.unsettled.get(&table.lineage)).is_some_and(|it| it.is_behind)
         };
         self.with_all_inputs(relations).values().any(is_behind)
     }
@@ -102,7 +123,7 @@ impl Catalog {
         first: Time,
         last: Time,
     ) -> Option<(Standstill, String)> {
-        let is_met = |it: &&Standstill| it.from <= last && it.until.is_none_or(|until| first < until);
+        let is_met = |it: &&Standstill| it.has_any_of(first, last);
         let groups = self.connectors().flat_map(|source| {
             let alone = source.table_standstills.iter().map(|(table, times)| (std::slice::from_ref(table), times));
             [(source.tables(), &source.standstills)].into_iter().chain(alone)
@@ -136,6 +157,10 @@ impl Catalog {
 }
 
 impl Standstill {
+    fn has_any_of(&self, first: Time, last: Time) -> bool {
+        self.from <= last && self.until.is_none_or(|until| first < until)
+    }
+
     fn refusal(self, why: &str) -> Error {
         let (when, hint) = match self.until {
             None => (

@@ -94,7 +94,7 @@ impl Catalog {
         let (mut successors, mut other_queries) = (BTreeMap::new(), BTreeSet::new());
         for (old, mut definition) in affected {
             let is_first = old == first;
-            let is_plain = definition.kind == super::Kind::View;
+            let is_plain = definition.kind.is_inlined();
             let differs = is_first && has_other_query
                 || is_plain && definition.depends_on.iter().any(|id| other_queries.contains(id));
             other_queries.extend((differs && is_plain).then_some(old));
@@ -166,6 +166,7 @@ impl Catalog {
         if old.kind.noun() != noun {
             return Err(super::wrong_kind(&old.name.to_string(), noun));
         }
+        Self::check_keeps_emission(old, &new)?;
         let (catalog, id) = self.succeed(Definition { id: old.id, kind: old.kind, ..new }, path, true)?;
         let has_readers = self.definitions.values().any(|it| it.is_visible() && it.depends_on.contains(&old.id))
             || self.connectors().any(|it| it.role == super::Role::Sink { from: old.lineage() });

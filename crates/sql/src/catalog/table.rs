@@ -124,7 +124,11 @@ impl Table {
     /// Replaces each expression that may name its columns.
     pub(super) fn rewrite_row_expressions(&mut self, mut rewrite: impl FnMut(&str) -> String) {
         let generated = self.columns.iter_mut().filter_map(|column| column.generated.as_mut());
-        let expiry = self.options.iter_mut().filter(|(name, _)| name == "expires_at").map(|(_, sql)| sql);
+        let expiry = self
+            .options
+            .iter_mut()
+            .filter(|(name, _)| name == "expires_at" || name == super::WATERMARK)
+            .map(|(_, sql)| sql);
         generated.chain(expiry).for_each(|sql| *sql = rewrite(sql));
         self.constraints.iter_mut().for_each(|constraint| constraint.rewrite_expressions(&mut rewrite));
     }

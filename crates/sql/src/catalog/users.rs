@@ -56,7 +56,9 @@ pub enum Privilege {
 
 impl User {
     pub(super) fn check_each<'a>(&self, needs: impl IntoIterator<Item = &'a (Privilege, Arc<Relation>)>) -> Result<()> {
-        let lacked = needs.into_iter().find(|(privilege, on)| !self.has(*privilege, on.lineage));
+        let lacked = needs
+            .into_iter()
+            .find(|(privilege, on)| on.kind != super::Kind::Function && !self.has(*privilege, on.lineage));
         let spelled = |(privilege, on): &(Privilege, Arc<Relation>)| {
             let name =
                 if on.qualified.schema == super::PUBLIC { quote_identifier(&on.name) } else { on.qualified.sql() };

@@ -13,12 +13,12 @@ use repr::Time;
 
 use super::create::Part;
 use super::options::Options;
-use super::{Catalog, Definition, Form, Kind, Relation, Table};
+use super::{Catalog, Definition, Form, Relation, Table};
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
 use crate::kernel::{array, parse_instants};
 use crate::scalar::{Evaluator, Scalar, build};
-use crate::statement::{parse_view, spliced, with_option};
+use crate::statement::{CREATE_FUNCTION, parse_view, spliced, with_option};
 use crate::types::timestamptz;
 use crate::{Alter, Result, Zone, ast, parse_expression, quote_literal};
 
@@ -29,7 +29,8 @@ impl Catalog {
     pub(super) fn give_zone(&self, definition: &mut Definition, statement: &Alter) {
         let zone = &statement.zone;
         let needs_it = match &definition.form {
-            _ if zone.is_utc() => false,
+            // A function is read in the zone of its caller.
+            _ if zone.is_utc() || statement.tag == CREATE_FUNCTION => false,
             Some(Form::View) => self.view_needs_zone(definition, statement).unwrap_or(false),
             Some(Form::Table(table)) => {
                 table.option(OPTION).is_none() && !self.zoned_parts(definition, table, zone, statement).is_empty()
@@ -53,7 +54,7 @@ impl Catalog {
         Planning::Definition.run(|| binder.query(&view.query))?;
         // A plain view may be replaced by one that needs a zone, and is computed in that of its reader.
         let mut read = binder.names.mentions.iter().filter_map(|mention| self.by_id(mention.input.id));
-        Ok(binder.asked_for_zone || view.materialized && read.any(|it| it.kind == Kind::View))
+        Ok(binder.asked_for_zone || view.materialized && read.any(|it| it.kind.is_inlined()))
     }
 
     fn binder_in(&self, zone: &Zone, definition: &Definition, statement: &Alter) -> Binder<'_> {

@@ -144,10 +144,13 @@ impl Arithmetic {
         let limit = 10_u128.pow(precision.into());
         let factor = |from: i8| 10_i128.pow(scale.abs_diff(from).into());
         let (left_factor, right_factor) = (factor(left_scale), factor(right_scale));
+        let dividend_factor =
+            u32::try_from(scale + right_scale - left_scale).ok().and_then(|it| 10_i128.checked_pow(it));
         let narrow = |a: i128, b: i128| match self {
             Self::Add => a.checked_mul(left_factor)?.checked_add(b.checked_mul(right_factor)?),
             Self::Subtract => a.checked_mul(left_factor)?.checked_sub(b.checked_mul(right_factor)?),
             Self::Multiply if left_scale + right_scale == scale => a.checked_mul(b),
+            Self::Divide => rounded_narrow_quotient(a.checked_mul(dividend_factor?)?, b),
             _ => None,
         };
         pairwise::<Decimal128Type, Decimal128Type, Decimal128Type>(left, right, &result, |a, b| {
@@ -187,6 +190,14 @@ impl Arithmetic {
         }
         Ok(IntervalMonthDayNano::new(months as i32, days as i32, micros as i64 * 1000))
     }
+}
+
+/// Halves go away from zero.
+fn rounded_narrow_quotient(dividend: i128, divisor: i128) -> Option<i128> {
+    let quotient = dividend.checked_div(divisor)?;
+    let remainder = (dividend - quotient * divisor).unsigned_abs();
+    let goes_on = remainder >= divisor.unsigned_abs() - remainder;
+    quotient.checked_add(i128::from(goes_on) * dividend.signum() * divisor.signum())
 }
 
 fn division_by_zero() -> Error {

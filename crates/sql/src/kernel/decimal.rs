@@ -62,6 +62,13 @@ impl Decimal {
             Some(units) if units.unsigned_abs() < 1 << 53 && (0..=22).contains(&self.scale) => {
                 units as f64 / 10_i128.pow(self.scale as u32) as f64
             }
+            // 5^30 is below 2^70, so the quotient has over 54 bits, and its last can stand for the remainder in rounding.
+            Some(units) if units != 0 && (0..=30).contains(&self.scale) => {
+                let (shift, divisor) = (units.unsigned_abs().leading_zeros(), 5_u128.pow(self.scale as u32));
+                let dividend = units.unsigned_abs() << shift;
+                let quotient = (dividend / divisor) | u128::from(!dividend.is_multiple_of(divisor));
+                libm::scalbn(quotient as f64, -(shift as i32) - self.scale) * units.signum() as f64
+            }
             _ => format!("{}e{}", self.units, -self.scale).parse().unwrap_or(f64::NAN),
         }
     }
@@ -123,5 +130,24 @@ pub fn scale_of(data_type: &DataType) -> i8 {
     match data_type {
         DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale,
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decimal_becomes_the_float_that_its_text_does_also_halfway_between_two() {
+        let mut mixed = 1_i128;
+        for (scale, bits) in (0..=38_i8).flat_map(|scale| (0..127).map(move |bits| (scale, bits))) {
+            mixed = mixed.wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645).wrapping_add(1);
+            let halfway = (1 << 53) + 1 + 2 * (bits & 1);
+            let halfway = 5_i128.pow(scale as u32).checked_mul(halfway << (bits / 2)).unwrap_or(0);
+            for units in [mixed >> bits, halfway - 1, halfway, -halfway - 1] {
+                let expected: f64 = format!("{units}e-{scale}").parse().unwrap();
+                assert_eq!(Decimal::new(units, scale).to_float().to_bits(), expected.to_bits(), "{units}e-{scale}");
+            }
+        }
     }
 }

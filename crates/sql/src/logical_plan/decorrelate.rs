@@ -15,10 +15,12 @@ use super::nearest::Nearest;
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Recursion, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::VersionGate;
 
 /// Joins subqueries to the rows that they refer to.
 pub struct Dependent<'a> {
     pub ids: &'a mut Ids,
+    pub gate: &'a mut VersionGate,
     /// Has the columns that subqueries refer to, with at least the values that the outer rows have.
     pub source: &'a Tree,
     /// A view's rows have a limit to their size. A one-off query's have none.
@@ -38,7 +40,7 @@ impl Dependent<'_> {
             on.extend(copies.matching(domain.keys()));
         }
         if !kind.keeps_right()
-            && let Some(fewer) = super::witness::extremes(self.ids, &outer.columns(), &inner, &on)
+            && let Some(fewer) = self.witnesses(&outer.columns(), &inner, &on)
         {
             (inner, on) = fewer;
         }

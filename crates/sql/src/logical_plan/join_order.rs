@@ -100,9 +100,7 @@ impl Part {
 
     /// Whether `predicates` equate all of this part's key with expressions of `other`.
     fn is_met_on_key(&self, other: &Self, predicates: &[Scalar]) -> bool {
-        let (keys, _) = JoinKey::split(predicates, &self.columns, &other.columns);
-        let equated: Columns = keys.iter().flat_map(|key| key.left.columns()).collect();
-        !keys.is_empty() && self.key.as_ref().is_some_and(|key| key.iter().all(|column| equated.contains(column)))
+        equate_key(self.key.as_deref(), &self.columns, &other.columns, predicates)
     }
 
     /// The side that is likely to be smaller goes on the right, which a one-off query holds in memory.
@@ -119,6 +117,17 @@ impl Part {
         let tree = self.tree.join(JoinKind::Inner, other.tree, take_within(predicates, &columns));
         Self { tree, columns, key, rows: self.rows.max(other.rows), kept: self.kept * other.kept }
     }
+}
+
+/// Whether `predicates` equate all of the key of `tree` with expressions of `other`.
+pub(super) fn is_met_on_key(tree: &Tree, other: &Tree, predicates: &[Scalar]) -> bool {
+    equate_key(key_of(tree).as_deref(), &tree.columns(), &other.columns(), predicates)
+}
+
+fn equate_key(key: Option<&[Column]>, own: &Columns, others: &Columns, predicates: &[Scalar]) -> bool {
+    let (keys, _) = JoinKey::split(predicates, own, others);
+    let equated: Columns = keys.iter().flat_map(|key| key.left.columns()).collect();
+    !keys.is_empty() && key.is_some_and(|key| key.iter().all(|column| equated.contains(column)))
 }
 
 fn key_of(tree: &Tree) -> Option<Vec<Column>> {

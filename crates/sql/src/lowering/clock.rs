@@ -11,6 +11,8 @@ use crate::kernel::{Kernel, MICROS_PER_DAY, Period, Zoned};
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Digits};
 
+const WHOLE_DAYS: SqlType = SqlType::Decimal(20, 0);
+
 /// `test`, with each comparison of the time cut to a period, moved by months or put in a zone, said in plainer comparisons.
 pub fn without_calendar(test: &Scalar) -> Scalar {
     test.rewrite(&|part| {
@@ -52,6 +54,12 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
 fn without_difference((difference, operator, bound): (&Scalar, Operator, &Scalar)) -> Option<Scalar> {
     let uncast = match difference.as_call()? {
         (Op::Kernel(Kernel::Cast), [inner]) if inner.data_type() == SqlType::Interval => inner,
+        (Op::Kernel(Kernel::Cast), [days])
+            if Digits::of(&difference.data_type()).is_some()
+                && types::always_converts(&days.data_type(), &difference.data_type()) =>
+        {
+            days
+        }
         _ => difference,
     };
     let (Op::Kernel(Kernel::Arithmetic(Subtract)), [left, right]) = uncast.as_call()? else { return None };
@@ -59,15 +67,35 @@ fn without_difference((difference, operator, bound): (&Scalar, Operator, &Scalar
     if !is_of_times || bound.uses_now() || left.uses_now() == right.uses_now() {
         return None;
     }
+    // As such numbers, days can pass the range of dates, and the least integer has an opposite.
+    let number = |days: &Scalar| build::cast(days.clone(), &WHOLE_DAYS);
     if right.uses_now() {
-        let since =
-            build::cast(build::arithmetic(right.clone(), Subtract, left.clone()).ok()?, &difference.data_type());
+        let bound = if bound.data_type().is_integer() { number(bound) } else { bound.clone() };
+        let since = build::cast(build::arithmetic(right.clone(), Subtract, left.clone()).ok()?, &bound.data_type());
         let negated = build::arithmetic(build::literal(0), Subtract, bound.clone()).ok()?;
         return Some(build::test(since, operator.swap()?, build::cast(negated, &bound.data_type())));
     }
-    let day = build::arithmetic(right.clone(), Add, bound.clone()).ok();
-    day.filter(|_| left.data_type() == SqlType::Date && uses_calendar(left))
-        .map(|day| build::test(left.clone(), operator, day))
+    let is_whole = bound.data_type().is_integer() || bound.data_type() == WHOLE_DAYS;
+    if left.data_type() != SqlType::Date || !uses_calendar(left) || !is_whole {
+        return None;
+    }
+    let mut day = build::arithmetic(number(&build::cast(right.clone(), &SqlType::Int32)), Add, number(bound)).ok()?;
+    let mut today = left;
+    while let Some((&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days])) = today.as_call()
+        && !days.uses_now()
+    {
+        (today, day) = (date, build::arithmetic(day, if op == Add { Subtract } else { Add }, number(days)).ok()?);
+    }
+    Some(build::test(today.clone(), operator, within_the_clocks_years(day)?))
+}
+
+/// The date with this number, or the nearer of the years 1 and 9999. A clock that is between them compares alike with both.
+fn within_the_clocks_years(day: Scalar) -> Option<Scalar> {
+    const FIRST_AND_LAST: [(Operator, i32); 2] = [(Operator::Lt, -719_162), (Operator::Gt, 2_932_896)];
+    let beyond =
+        |(operator, end)| Some((build::compare(day.clone(), operator, build::literal(end)).ok()?, build::literal(end)));
+    let [early, late] = FIRST_AND_LAST.map(beyond);
+    Some(build::cast(build::case([early?, late?], build::cast(day, &SqlType::Int32)), &SqlType::Date))
 }
 
 /// An operand that compares the time itself is no clock. The comparison within it is dealt with instead.

@@ -16,6 +16,7 @@ use crate::Result;
 use crate::kernel::{Kernel, Limit};
 use crate::logical_plan::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::Rule;
 
 pub type Wanted<'a> = &'a (Column, Aggregate);
 
@@ -54,8 +55,12 @@ impl Maintainer<'_> {
         let mut picks =
             Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Pick { .. })));
         let (distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
-        // This part is always there, since its count decides whether a group has a row.
-        let counts = self.accumulate(rows, keys, &plain)?;
+        // The count decides whether a group has a row. If no row is negative, so does any other part.
+        let is_uncounted = plain.is_empty()
+            && !aggregates.is_empty()
+            && !self.plan.may_be_negative(&rows.base)
+            && self.gate.has(Rule::UncountedGroups);
+        let counts = (!is_uncounted).then(|| self.accumulate(rows, keys, &plain)).transpose()?;
         let mut summands = self.distinct_summands(rows, keys, &distinct)?;
         let may_sum = summands.len() + extremes.iter().filter(|(column, _)| is_summable(column)).count() > 1;
         let mut parts = Vec::new();
@@ -74,12 +79,26 @@ impl Maintainer<'_> {
         for sources in summands.chunks(MAX_SUMMANDS) {
             parts.push(self.add_up(sources)?);
         }
+        let Some(counts) = counts else {
+            let groups = self.join_by_halves(parts, keys, aggregates)?;
+            if groups.stored.is_some() || aggregates.len() > 1 {
+                return Ok(groups);
+            }
+            // However many read the extreme, the fronts are read once.
+            return Ok(groups.moved_to(self.stored_groups(groups.base.clone(), keys.len())?, Some));
+        };
         if parts.is_empty() {
             return Ok(counts);
         }
         // The counts change most often, so they are joined last.
         let others = self.join_by_halves(parts, keys, aggregates)?;
         self.join_groups(counts, others, keys, aggregates)
+    }
+
+    /// Arranges a `flow` that has one row for each group, with its `keys` first.
+    pub(super) fn stored_groups(&mut self, flow: Flow, keys: usize) -> Result<Rows> {
+        let id = self.plan.derive(flow, keys, None)?;
+        Ok(Rows { unique: true, aggregated: true, ..Rows::stored(self.plan, id)? })
     }
 
     /// So few joins carry each of `parts`, of which there is at least one.
@@ -142,7 +161,8 @@ impl Maintainer<'_> {
         let mut keys = keys.to_vec();
         let mut rows = rows.clone();
         let is_cheap_to_reread = rows.stored.is_some() && !keys.iter().any(|key| rows.resolve(key).can_fail());
-        if values.len() > 1 && (self.plan.may_be_negative(&rows.base) || !is_cheap_to_reread) {
+        let needs_distinct = self.plan.may_be_negative(&rows.base) || !is_cheap_to_reread;
+        if values.len() > 1 && needs_distinct && !self.plan.only_grows(&rows.base) {
             // A negative count cancels only the rows that are equal in all the values, so it goes before they are parted.
             let columns;
             (rows, columns) = self.distinct(&rows, &[&keys[..], &values].concat())?;

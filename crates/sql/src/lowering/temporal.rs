@@ -13,8 +13,9 @@ use super::join::scalars;
 use super::rows::Rows;
 use super::{Maintainer, unmaintainable};
 use crate::Result;
+use crate::bind::guard::Reach;
 use crate::logical_plan::with_used;
-use crate::scalar::{Columns, Op, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 
 pub const HINT: &str = "A view may compare now(), current_date or current_tick() with an expression of its rows. The \
                         time may be moved by an interval, and cut by date_trunc() or date_bin().";
@@ -59,7 +60,10 @@ impl Maintainer<'_> {
                     (vec![window], negated, tick.map(|tick| build::not(build::is_null(tick))))
                 }
             };
-            let holding = Rows::of(self.during(&rows, &windows, scalars(&columns))?, &columns);
+            users.iter_mut().for_each(|user| *user = user.rewrite(&|part| (*part == test).then(|| mark.scalar())));
+            let guard = test.can_fail().then(|| guard_of(&mark, users, &columns)).flatten();
+            let known = known.map(|known| guard.iter().fold(known, |known, it| build::only_if(it.clone(), known)));
+            let holding = Rows::of(self.during(&rows.clone().filter(&guard), &windows, scalars(&columns))?, &columns);
             let marked = |value: Scalar| [scalars(&columns), vec![value]].concat();
             let flow = Flow::union(vec![
                 rows.flow(&marked(build::only_if(build::and(known), build::boolean(negated))))?,
@@ -67,7 +71,6 @@ impl Maintainer<'_> {
                 holding.flow(&marked(build::boolean(!negated)))?,
             ])?;
             let key = rows.key_among(&columns).filter(|key| !key.is_empty());
-            users.iter_mut().for_each(|user| *user = user.rewrite(&|part| (*part == test).then(|| mark.scalar())));
             columns.push(mark);
             rows = Rows { key, ..Rows::of(flow, &columns) };
         }
@@ -119,4 +122,12 @@ fn innermost_comparison(scalar: &Scalar) -> Option<Scalar> {
         return Some(scalar.clone());
     }
     args.iter().find_map(innermost_comparison).or_else(|| (!scalar.comparisons().is_empty()).then(|| scalar.clone()))
+}
+
+/// The condition that a row reaches `mark` in one of `users`, if only some do. The others must not fail in its comparison.
+fn guard_of(mark: &Column, users: &[Scalar], available: &[Column]) -> Option<Scalar> {
+    let (marks, available) = (Columns::from([mark.clone()]), Columns::from_iter(available.iter().cloned()));
+    let reach = Reach { columns: &marks, for_choices: &available, for_connectives: Some(&available) };
+    let guard = build::or(users.iter().map(|user| reach.guard(user)));
+    (guard != build::boolean(true) && !guard.can_fail()).then_some(guard)
 }

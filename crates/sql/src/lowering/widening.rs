@@ -1,8 +1,8 @@
 //! Decides when a join that no offer serves makes a whole copy of its input, and not one more of what it needs.
 //!
-//! Narrow copies are made until together they would cost more than a whole one, which then serves all later views. So the
-//! copies on one key never cost more than two whole ones. Copies whose filters exclude each other have each row once
-//! between them, and count as the widest of them. Nothing here can change an answer.
+//! Narrow copies are made until together they would cost more than a whole one, which then serves all later views. Copies whose filters
+//! exclude each other have each row once between them, and count as the widest of them. A lone copy of a range of some value counts half. So
+//! the copies on one key never cost more than three whole ones. Nothing here can change an answer.
 
 use std::collections::BTreeMap;
 
@@ -88,5 +88,9 @@ pub fn should_widen(source: &Rows, narrow: &Offer, offers: &[Offer]) -> bool {
             None => sets.push((vec![ranges], row_bytes(offer))),
         }
     }
-    sets.iter().map(|(_, bytes)| bytes).sum::<usize>() > row_bytes(&Offer::whole(narrow.source, narrow.key.clone()))
+    let cost = |(set, bytes): &(Vec<Ranges>, usize)| match &set[..] {
+        [only] if only.0.values().any(|range| range.low.is_some() || range.high.is_some()) => bytes / 2,
+        _ => *bytes,
+    };
+    sets.iter().map(cost).sum::<usize>() > row_bytes(&Offer::whole(narrow.source, narrow.key.clone()))
 }

@@ -119,6 +119,11 @@ pub fn finite(time: Scalar) -> Scalar {
     if time.uses_now() && time.columns().is_empty() { time } else { within(Limit::Finite, time) }
 }
 
+/// A condition that fails with `error` for any row that reaches it.
+pub fn refusal(error: &Error) -> Scalar {
+    kernel(Kernel::Refusal, vec![literal(error.sqlstate.as_str()), literal(error.message.as_str())], SqlType::Boolean)
+}
+
 /// A float as a `BIGINT` that sorts as it does, with NaN last.
 pub fn ordinal(float: Scalar) -> Scalar {
     kernel(Kernel::Ordinal, vec![cast(float, &SqlType::Float64)], SqlType::Int64)
@@ -166,6 +171,11 @@ pub fn case(arms: impl IntoIterator<Item = (Scalar, Scalar)>, otherwise: Scalar)
 pub fn only_if(condition: Scalar, value: Scalar) -> Scalar {
     let otherwise = null(&value.data_type());
     case([(condition, value)], otherwise)
+}
+
+/// The value of two columns of one type, if they are equal.
+pub fn if_equal(first: &super::Column, second: &super::Column) -> Scalar {
+    only_if(test(first.scalar(), Operator::Eq, second.scalar()), first.scalar())
 }
 
 /// The values must all have one type.

@@ -119,8 +119,7 @@ impl Prepared {
             ast::Expr::Cast { expr, .. } => visit_expressions(&**expr, is_column),
             _ => stop_if(false),
         };
-        self.named().iter().any(|it| it.kind == crate::Kind::View)
-            || visit_expressions(&*query.query, is_cast).is_break()
+        self.named().iter().any(|it| it.kind.is_inlined()) || visit_expressions(&*query.query, is_cast).is_break()
     }
 
     /// Any other output that is computed has only the precision that its own values need.

@@ -3,7 +3,6 @@
 //! The tree is already optimised and typed, so the plan goes straight to DataFusion's physical planner. Filters that
 //! sit on a relation go into its [`Scan`], and only the columns that are needed leave the workers.
 
-use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -20,11 +19,11 @@ use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as Window
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
 use repr::SqlType;
 
+use super::exact_sum;
 use super::recursion::Levels;
 use super::source::{Negative, Scanned};
 use super::stage::{Delivery, Stage};
 use super::summarize::{Grouping, Selection};
-use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
 use crate::functions::Internal;
 use crate::kernel::decimal::scale_of;
@@ -410,21 +409,16 @@ impl<'a> Executor<'a> {
             return self.lower(&Tree::unit(), needed);
         }
         for (column, aggregate) in wanted {
-            let (udaf, mut args) = self.call(aggregate, &column.data_type, &mut computed);
-            let directions =
-                if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
-            if matches!(aggregate.function, Aggregator::Other(..)) && !matches!(args[1], Expr::Literal(..)) {
+            let (udaf, args) = self.call(aggregate, &column.data_type, &mut computed);
+            if let Aggregator::Other(_, directions) = &aggregate.function
+                && !(directions.is_empty() && matches!(args[1], Expr::Literal(..)))
+            {
                 let inputs = aggregate.args.iter().map(|arg| arg.data_type().arrow()).collect();
-                let joined = super::pick::joined(directions.to_vec(), aggregate.distinct, inputs);
+                let joined = super::pick::joined(directions.clone(), aggregate.distinct, inputs);
                 calls.push(joined.call(args).alias(column.field_name()));
                 continue;
             }
-            // A key's repeat decides nothing, and DataFusion would take it for the next key.
-            let mut seen = HashSet::new();
-            let keys = args.split_off(args.len() - directions.len()).into_iter().zip(directions);
-            let order = keys.filter(|(key, _)| seen.insert(key.clone())).map(|(key, way)| sort_expr(key, *way));
-            let udaf = if directions.is_empty() { udaf } else { self_sorting::udaf(&udaf) };
-            let call = AggregateFunction::new_udf(udaf, args, aggregate.distinct, None, order.collect(), None);
+            let call = AggregateFunction::new_udf(udaf, args, aggregate.distinct, None, Vec::new(), None);
             calls.push(Expr::AggregateFunction(call).alias(column.field_name()));
         }
         let rows = self.lower(input, &with_used(&Columns::new(), computed.iter().map(|(_, scalar)| scalar)))?;

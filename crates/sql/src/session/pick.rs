@@ -1,21 +1,22 @@
 //! Aggregates of one-off queries that keep a group's values, and sort them at the end: percentiles, modes, and a
-//! `string_agg` whose delimiter varies.
+//! `string_agg` that has an order, or whose delimiter varies.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, StructArray, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StructArray, UInt64Array, new_empty_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortColumn, SortOptions, concat, lexsort_to_indices, partition, sort_to_indices, take};
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use dataflow::Pick;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::function::AccumulatorArgs;
-use datafusion::logical_expr::{Accumulator, AggregateUDF, Volatility, create_udaf};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
 
+use super::kept_groups::KeptGroups;
 use crate::logical_plan::Direction;
 
 /// Makes a group's result of its arguments.
-type Finish = Arc<dyn Fn(&[ArrayRef]) -> Result<ScalarValue> + Send + Sync>;
+pub(super) type Finish = Arc<dyn Fn(&[ArrayRef]) -> Result<ScalarValue> + Send + Sync>;
 
 pub fn udaf(pick: Pick, is_descending: bool, inputs: Vec<DataType>) -> Arc<AggregateUDF> {
     let finish = move |columns: &[ArrayRef]| {
@@ -39,12 +40,15 @@ pub fn udaf(pick: Pick, is_descending: bool, inputs: Vec<DataType>) -> Arc<Aggre
 }
 
 /// The arguments are a text, the delimiter before it, and a key for each of the `directions`. DataFusion's own takes only
-/// a constant delimiter.
+/// a constant delimiter, and with an order it weighs all of a group again for each batch.
 pub fn joined(directions: Vec<Direction>, is_distinct: bool, inputs: Vec<DataType>) -> Arc<AggregateUDF> {
     let name = format!("joined({directions:?}, {is_distinct})");
     let finish = move |columns: &[ArrayRef]| {
         let (own, keys) = columns.split_at(2);
-        let keys = keys.iter().zip(&directions).chain(own.iter().map(|column| (column, &Direction::ASCENDING)));
+        // Rows that tie stay as they came, so that a group's lists in one order match item by item. `DISTINCT` needs equal texts together.
+        let arrival: [ArrayRef; 1] = [Arc::new(UInt64Array::from_iter_values(0..own[0].len() as u64))];
+        let ties = if is_distinct { own } else { &arrival };
+        let keys = keys.iter().zip(&directions).chain(ties.iter().map(|column| (column, &Direction::ASCENDING)));
         let by = |(values, way): (&ArrayRef, &Direction)| SortColumn {
             values: values.clone(),
             options: Some(SortOptions { descending: way.descending, nulls_first: way.nulls_first }),
@@ -62,15 +66,73 @@ pub fn joined(directions: Vec<Direction>, is_distinct: bool, inputs: Vec<DataTyp
 
 fn keeping(name: &str, result: DataType, inputs: Vec<DataType>, finish: Finish) -> Arc<AggregateUDF> {
     let field = |(index, input): (usize, &DataType)| Field::new(index.to_string(), input.clone(), true);
-    let row = DataType::Struct(inputs.iter().enumerate().map(field).collect());
-    let empty = new_empty_array(&row);
-    let state = Arc::new(vec![DataType::new_list(row, true)]);
-    let start = Arc::new(move |_: AccumulatorArgs| {
-        Ok(Box::new(Keeper { finish: finish.clone(), parts: vec![empty.clone()] }) as _)
-    });
-    Arc::new(create_udaf(name, inputs, Arc::new(result), Volatility::Immutable, start, state))
+    let fields = inputs.iter().enumerate().map(field).collect();
+    let signature = Signature::exact(inputs, Volatility::Immutable);
+    Arc::new(AggregateUDF::new_from_impl(Keeping { name: name.to_owned(), signature, fields, result, finish }))
 }
 
+struct Keeping {
+    /// It says all that `finish` depends on.
+    name: String,
+    signature: Signature,
+    fields: Fields,
+    result: DataType,
+    finish: Finish,
+}
+
+impl PartialEq for Keeping {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, &self.signature) == (&other.name, &other.signature)
+    }
+}
+
+impl Eq for Keeping {}
+
+impl std::hash::Hash for Keeping {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl std::fmt::Debug for Keeping {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}
+
+impl AggregateUDFImpl for Keeping {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.result.clone())
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let rows = DataType::new_list(DataType::Struct(self.fields.clone()), true);
+        Ok(vec![Arc::new(Field::new(format!("{}[rows]", args.name), rows, true))])
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let empty = new_empty_array(&DataType::Struct(self.fields.clone()));
+        Ok(Box::new(Keeper { finish: self.finish.clone(), parts: vec![empty] }))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(KeptGroups::new(self.finish.clone(), self.fields.clone(), self.result.clone())))
+    }
+}
+
+/// The arguments of a query's only group.
 struct Keeper {
     finish: Finish,
     /// Structs of the arguments, and at least one. Each is over twice as long as the next, so there are few.

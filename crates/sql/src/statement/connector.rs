@@ -46,6 +46,10 @@ pub enum ConnectorAction {
     Reload,
     /// Has a source copy the table with this name upstream.
     AddTable(ast::ObjectName),
+    /// Compares it with its other end.
+    Check {
+        repairs: bool,
+    },
     Drop {
         if_exists: bool,
         cascade: bool,
@@ -78,6 +82,7 @@ impl ConnectorChange {
         let verb = match self.action {
             ConnectorAction::Create { .. } | ConnectorAction::CreateSecret { .. } => "CREATE",
             ConnectorAction::Drop { .. } => "DROP",
+            ConnectorAction::Check { .. } => "CHECK",
             _ => "ALTER",
         };
         format!("{verb} {}", self.object.noun().to_uppercase())
@@ -87,7 +92,7 @@ impl ConnectorChange {
 /// `None` if `tokens` are some other statement.
 pub(super) fn parse(text: &str, tokens: &[TokenWithSpan]) -> Option<Result<ConnectorChange>> {
     let mut rest = Rest(tokens);
-    let verb = ["create", "alter", "drop"].into_iter().find(|verb| rest.takes(verb))?;
+    let verb = ["create", "alter", "drop", "check"].into_iter().find(|verb| rest.takes(verb))?;
     let objects = [ConnectorObject::Source, ConnectorObject::Sink, ConnectorObject::Secret];
     let object = objects.into_iter().find(|object| rest.takes(object.noun()))?;
     let parsed = rest.change(text, verb, object).filter(|_| rest.0.is_empty());
@@ -98,12 +103,12 @@ fn syntax_error(object: ConnectorObject) -> Error {
     let forms = match object {
         ConnectorObject::Source => {
             "Write CREATE SOURCE name FROM POSTGRES (option = 'value', ...), CREATE SOURCE name (columns) FROM KAFKA (...), \
-             ALTER SOURCE name {PAUSE | RESUME | RELOAD | SET (...)}, or DROP SOURCE name [CASCADE]. \
+             ALTER SOURCE name {PAUSE | RESUME | RELOAD | SET (...)}, CHECK SOURCE name [REPAIR], or DROP SOURCE name [CASCADE]. \
              A value may be SECRET name. Give each option once."
         }
         ConnectorObject::Sink => {
             "Write CREATE SINK name FROM view INTO {POSTGRES | KAFKA} (option = 'value', ...), \
-             ALTER SINK name {PAUSE | RESUME | SET (...)}, or DROP SINK name. \
+             ALTER SINK name {PAUSE | RESUME | SET (...)}, CHECK SINK name [REPAIR], or DROP SINK name. \
              A value may be SECRET name. Give each option once."
         }
         ConnectorObject::Secret => "Write {CREATE | ALTER} SECRET name AS 'text', or DROP SECRET name [CASCADE].",
@@ -148,6 +153,8 @@ impl Rest<'_> {
             ("drop", _) => {
                 ConnectorAction::Drop { if_exists, cascade: !self.takes("restrict") && self.takes("cascade") }
             }
+            ("check", Secret) => return None,
+            ("check", _) => ConnectorAction::Check { repairs: self.takes("repair") },
             ("create", Secret) => ConnectorAction::CreateSecret { if_not_exists, value: self.secret_value()? },
             ("create", _) => ConnectorAction::Create { if_not_exists, definition: self.definition(text, object)? },
             (_, Secret) => ConnectorAction::SetSecret(self.secret_value()?),

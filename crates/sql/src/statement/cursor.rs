@@ -5,7 +5,13 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::spelling::Offsets;
 use super::{depth, identifier, is_word};
-use crate::{Error, Result, SqlState, WrittenName, budget};
+use crate::{Error, Result, SqlState, WrittenName, ast, budget};
+
+/// A part of a statement, with its text. Its spans are within that statement.
+pub struct Written<T> {
+    pub text: String,
+    pub parsed: T,
+}
 
 pub struct Cursor<'a> {
     pub text: &'a str,
@@ -15,6 +21,8 @@ pub struct Cursor<'a> {
     pub warnings: Vec<String>,
     /// The first constraint or collation that is not enforced, and does not say so.
     pub first_unenforced: Option<String>,
+    /// The text to save, if that is not the one that is read.
+    pub rewritten: Option<String>,
 }
 
 impl<'a> Cursor<'a> {
@@ -23,8 +31,14 @@ impl<'a> Cursor<'a> {
         let tokens = super::tokens::tokenize(text)?;
         let dialect = super::dialect::Bounded::for_tokens(tokens.len());
         let parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
-        let mut cursor =
-            Cursor { text, offsets: Offsets::of(text), parser, warnings: Vec::new(), first_unenforced: None };
+        let mut cursor = Cursor {
+            text,
+            offsets: Offsets::of(text),
+            parser,
+            warnings: Vec::new(),
+            first_unenforced: None,
+            rewritten: None,
+        };
         let value = read(&mut cursor)?;
         if cursor.is_at_end() { Ok(value) } else { Err(cursor.expected("the end of the statement")) }
     }
@@ -75,7 +89,34 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn name(&mut self) -> Result<WrittenName> {
-        WrittenName::of(&self.parser.parse_object_name(false)?)
+        WrittenName::of(&self.object_name()?)
+    }
+
+    pub fn object_name(&mut self) -> Result<ast::ObjectName> {
+        Ok(self.parser.parse_object_name(false)?)
+    }
+
+    /// What `test` finds from here on. It passes nothing.
+    pub fn would(&mut self, test: impl FnOnce(&mut Self) -> bool) -> bool {
+        let (start, holds) = (self.parser.index(), test(self));
+        while self.parser.index() > start {
+            self.parser.prev_token();
+        }
+        holds
+    }
+
+    pub fn parsed_type(&mut self) -> Result<Written<ast::DataType>> {
+        self.with_text(|cursor| Ok(cursor.parser.parse_data_type()?))
+    }
+
+    pub fn parsed_expression(&mut self) -> Result<Written<ast::Expr>> {
+        self.with_text(|cursor| Ok(cursor.parser.parse_expr().inspect(depth::check_tree)?))
+    }
+
+    fn with_text<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<Written<T>> {
+        let mut parsed = None;
+        let text = self.written(|cursor| read(cursor).map(|found| parsed = Some(found)))?;
+        Ok(Written { text, parsed: parsed.expect("it has been read") })
     }
 
     pub fn literal(&mut self) -> Result<String> {
@@ -120,12 +161,12 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn data_type(&mut self) -> Result<String> {
-        let written = self.written(|cursor| Ok(cursor.parser.parse_data_type()?))?;
+        let written = self.parsed_type()?.text;
         Ok(if self.eat("array") { written + "[]" } else { written })
     }
 
     pub fn expression(&mut self) -> Result<String> {
-        self.written(|cursor| Ok(cursor.parser.parse_expr().map(|expression| depth::check_tree(&expression))?))
+        Ok(self.parsed_expression()?.text)
     }
 
     /// What an index or an `EXCLUDE` has for a column: a name, a call, or an expression in parentheses.

@@ -4,6 +4,7 @@
 //! is refused, or gives a warning that says so.
 
 mod alter;
+pub mod function;
 mod table;
 mod user_type;
 
@@ -16,8 +17,7 @@ use crate::catalog::{Body, Form, Kind, QualifiedName, SEQUENCE, SequenceOptions,
 use crate::{Edition, Error, Result, SearchPath, WrittenName, Zone};
 
 /// What is refused by name before it is read any further.
-const UNSUPPORTED: [&str; 12] = [
-    "function",
+const UNSUPPORTED: [&str; 11] = [
     "procedure",
     "aggregate",
     "trigger",
@@ -106,6 +106,11 @@ pub enum Command {
     Type {
         name: WrittenName,
         change: crate::catalog::TypeChange,
+    },
+    /// A `Drop` or an `Alter`, which only the catalog can give the names of these.
+    OfFunctions {
+        signatures: Vec<function::Signature>,
+        then: Box<Command>,
     },
     Drop {
         noun: &'static str,
@@ -200,6 +205,7 @@ impl Alter {
             | Command::Alter { name, .. }
             | Command::Type { name, .. } => name.to_string(),
             Command::Drop { .. }
+            | Command::OfFunctions { .. }
             | Command::Refresh(_)
             | Command::Lock { .. }
             | Command::Truncate { .. }
@@ -218,7 +224,7 @@ pub(super) fn parse(text: &str) -> Result<Option<Alter>> {
         Ok(Some(Alter {
             warnings: std::mem::take(&mut cursor.warnings),
             first_unenforced: cursor.first_unenforced.take(),
-            ..Alter::new(tag, command, text.to_owned())
+            ..Alter::new(tag, command, cursor.rewritten.take().unwrap_or_else(|| text.to_owned()))
         }))
     })
 }
@@ -267,6 +273,8 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
     } else if cursor.eat("lock") {
         ("LOCK TABLE", lock(cursor)?)
     } else if let Some(command) = user_type::command(cursor)? {
+        command
+    } else if let Some(command) = function::command(cursor)? {
         command
     } else if cursor.eat("alter") {
         return alter::alter(cursor);

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::{depth, is_word};
 use crate::ast::{BinaryOperator, DataType, Expr, Ident, TrimWhereField, UnaryOperator};
@@ -172,6 +172,13 @@ fn parse_in(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr,
     })
 }
 
+/// Whether `token` can follow a column called `symmetric`. A sign can follow the keyword too, and is left for the binder.
+fn continues_a_name(token: &TokenWithSpan) -> bool {
+    use Token::{Div, DoubleColon, LBracket, Minus, Mod, Mul, Period, Plus, StringConcat};
+    is_word(token, "and")
+        || matches!(token.token, Plus | Minus | Mul | Div | Mod | StringConcat | DoubleColon | Period | LBracket)
+}
+
 /// Parses `[NOT] BETWEEN [A]SYMMETRIC`. The tree has no field for `SYMMETRIC`, so it becomes a prefix of the first bound.
 fn parse_between(parser: &mut Parser, value: Expr) -> Result<Expr, ParserError> {
     let negated = parser.parse_keyword(Keyword::NOT);
@@ -296,7 +303,7 @@ impl Dialect for Bounded {
         let ahead = |count| parser.peek_nth_token_ref(usize::from(negated) + count);
         if is_word(ahead(0), "between")
             && (is_word(ahead(1), "symmetric") || is_word(ahead(1), "asymmetric"))
-            && !is_word(ahead(2), "and")
+            && !continues_a_name(ahead(2))
         {
             return Some(parse_between(parser, left.clone()));
         }

@@ -1,11 +1,13 @@
 //! Says what the standard parser lacks in words that it has.
 
+use std::ops::ControlFlow;
+
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::spelling::is_keyword;
 use super::tokens::tokenize;
 use super::{is_word, source_text};
-use crate::{Error, Result};
+use crate::{Error, Result, ast};
 
 /// The same statement, or one with the same effect and tag.
 pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
@@ -27,8 +29,7 @@ pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWi
                 }
             }
         }
-        // A definition is saved as it is written.
-        [first, ..] if is_word(first, "create") => {}
+        [first, ..] if is_word(first, "create") => limit_for_fetch(&mut tokens),
         _ => {
             leave_out_only(&mut tokens);
             limit_for_fetch(&mut tokens);
@@ -83,6 +84,7 @@ fn leave_out_only(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 /// The parser takes only a literal or a parameter in `FETCH FIRST (count) ROWS ONLY`, but anything after `LIMIT`.
+/// With ties it becomes `LIMIT (count) FETCH ROWS WITH TIES`, which [`TiedCounts`] turns back.
 fn limit_for_fetch(tokens: &mut Vec<TokenWithSpan>) {
     // For each open parenthesis, its position.
     let (mut open, mut needless) = (Vec::new(), Vec::new());
@@ -91,14 +93,20 @@ fn limit_for_fetch(tokens: &mut Vec<TokenWithSpan>) {
             Token::LParen => open.push(at),
             Token::RParen
                 if let Some(start) = open.pop()
-                    && let ([.., fetch, first], [_, rows, only, ..]) = (&tokens[..start], &tokens[at..])
+                    && let ([.., fetch, first], [_, rows, end, ..]) = (&tokens[..start], &tokens[at..])
                     && is_word(fetch, "fetch")
                     && is_any(first, &["first", "next"])
                     && is_any(rows, &["row", "rows"])
-                    && is_word(only, "only") =>
+                    && is_any(end, &["only", "with"]) =>
             {
+                if is_word(end, "only") {
+                    needless.extend([start - 1, at + 1, at + 2]);
+                } else {
+                    tokens[start - 1..=at].rotate_left(1);
+                    tokens[at].token = Token::make_keyword("FETCH");
+                    needless.iter_mut().filter(|it| **it > start).for_each(|it| *it -= 1);
+                }
                 tokens[start - 2].token = Token::make_keyword("LIMIT");
-                needless.extend([start - 1, at + 1, at + 2]);
             }
             _ => {}
         }
@@ -106,6 +114,25 @@ fn limit_for_fetch(tokens: &mut Vec<TokenWithSpan>) {
     needless.sort_unstable();
     let mut positions = 0..;
     tokens.retain(|_| positions.next().is_some_and(|at| needless.binary_search(&at).is_err()));
+}
+
+/// Gives each `FETCH ... WITH TIES` the count that [`limit_for_fetch`] has taken from it.
+pub struct TiedCounts;
+
+impl ast::VisitorMut for TiedCounts {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if let Some(ast::Fetch { with_ties: true, quantity: quantity @ None, .. }) = &mut query.fetch
+            && let Some(ast::LimitClause::LimitOffset { limit, .. }) = &mut query.limit_clause
+        {
+            *quantity = limit.take_if(|count| matches!(count, ast::Expr::Nested(_)));
+            query
+                .limit_clause
+                .take_if(|it| matches!(it, ast::LimitClause::LimitOffset { limit: None, offset: None, .. }));
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// The text of a `CREATE TEMPORARY` without that word. `None` for any other statement.

@@ -105,7 +105,7 @@ pub fn query_in(statement: &str) -> Option<String> {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
         depth == 0 && is_word(token, "as")
     })?;
-    Some(source_text(statement, &tokens[before + 1..]).to_string())
+    Some(source_text(statement, super::emit::without_clause(&tokens[before + 1..])).to_string())
 }
 
 /// A copy of `part` that is only good for printing. The parser's own printer does not escape all quotes in texts.
@@ -189,6 +189,24 @@ impl<'a> Calls<'a> {
         Some(argument.first()?.span.union(&argument.last()?.span))
     }
 
+    /// The edits that cast each argument of the `function` there to its type among `types`, if it has one.
+    pub fn casts(&self, function: Span, types: &[Option<String>]) -> Vec<(Span, String)> {
+        let Some((within, end)) = self.until(function, &[Token::RParen]) else { return Vec::new() };
+        let tokens = self.tokens();
+        let start = &tokens[tokens.partition_point(|token| token.span.start < function.end)];
+        let mut depth = 0;
+        let commas = within.iter().filter(|it| {
+            depth += nesting(&it.token);
+            depth == 0 && it.token == Token::Comma
+        });
+        let type_of = |position: Option<usize>| types.get(position?)?.as_ref();
+        let edit = |(position, sign): (usize, &TokenWithSpan)| {
+            let closed = type_of(position.checked_sub(1)).map(|name| format!(" AS {name})")).unwrap_or_default();
+            (sign.span, format!("{closed}{}{}", sign.token, type_of(Some(position)).map_or("", |_| "CAST(")))
+        };
+        [start].into_iter().chain(commas).chain([end]).enumerate().map(edit).collect()
+    }
+
     /// Whether the text has a name of three parts, such as `shop.orders.id`.
     pub fn has_long_name(&self) -> bool {
         self.tokens().windows(3).any(|three| three[0].token == Token::Period && three[2].token == Token::Period)
@@ -205,12 +223,16 @@ impl<'a> Calls<'a> {
         let mut depth = 0;
         let end = within.iter().position(|TokenWithSpan { token, .. }| {
             let is_end = depth == 0 && ends.contains(token);
-            depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
-            depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
+            depth += nesting(token);
             is_end
         })?;
         Some((&within[..end], &within[end]))
     }
+}
+
+fn nesting(token: &Token) -> i32 {
+    i32::from(matches!(token, Token::LParen | Token::LBracket))
+        - i32::from(matches!(token, Token::RParen | Token::RBracket))
 }
 
 /// Where `expression` names `column`.

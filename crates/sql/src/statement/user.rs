@@ -79,6 +79,11 @@ pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
 pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static str>> {
     let has = |words: &str| tokens.windows(words.split(' ').count()).any(|some| spells(some, words));
     let ends_with = |words| tokens.last_chunk::<2>().is_some_and(|end| spells(end, words));
+    let is_of_functions = ["execute on", "on all functions"].into_iter().any(has)
+        || has("on function") && tokens.iter().any(|token| token.token == Token::LParen);
+    if is_of_functions && ["grant", "revoke"].iter().any(|verb| is_word(&tokens[0], verb)) {
+        return Some(Some("EXECUTE is not kept: anybody can call a function, and needs the rights on what it reads"));
+    }
     if is_word(tokens.first()?, "revoke") {
         // In PostgreSQL, `PUBLIC` starts with `USAGE` on no other schema than `public`.
         let closes_public =

@@ -50,15 +50,25 @@ fn a_join_uses_a_tables_own_key_and_arranges_only_the_columns_that_it_needs() {
 }
 
 #[test]
-fn any_number_of_joins_on_one_key_keep_at_most_two_copies_of_their_input() {
+fn any_number_of_joins_on_one_key_keep_at_most_three_copies_of_their_input() {
     let mut engine = Engine::new(TABLES);
     engine.run("INSERT INTO parcels VALUES (1, 7, 1, 10, 'a'), (2, 7, 2, 20, 'b'), (3, 7, 4, 30, 'c'); INSERT INTO routes VALUES (7, 0)").unwrap();
     assert_eq!(cost(&mut engine, &join("first", "id, cents", "status <> 4")), 2);
     assert_eq!(cost(&mut engine, &join("narrower", "id", "cents > 10 AND status <> 4")), 1);
     assert_eq!(cost(&mut engine, &join("wider", "note", "status = 4")), 2);
-    assert_eq!(cost(&mut engine, &join("other", "status, eta", "note < 'b'")), 1);
-    let answers = ["narrower", "wider", "other"].map(|view| engine.rows(&format!("SELECT * FROM {view}")));
-    assert_eq!(answers, ["2", "c", "1|0"]);
+    assert_eq!(cost(&mut engine, &join("other", "status, eta", "note < 'b'")), 2);
+    assert_eq!(cost(&mut engine, &join("last", "id, status, cents, note", "cents < 20")), 1);
+    let answers = ["narrower", "wider", "other", "last"].map(|view| engine.rows(&format!("SELECT * FROM {view}")));
+    assert_eq!(answers, ["2", "c", "1|0", "1|1|10|a"]);
+}
+
+/// Each of these ranges counts half, though it may have every row, and no view can use an earlier one's.
+#[test]
+fn joins_of_ever_wider_ranges_keep_at_most_three_copies_of_their_input() {
+    let mut engine = Engine::new(TABLES);
+    let view = |number| join(&format!("v{number}"), "id, status, cents, note", &format!("cents < {number}"));
+    let copies = Vec::from_iter((0..20).map(|number| cost(&mut engine, &view(number)) - 1));
+    assert!(copies.iter().sum::<usize>() <= 3 && copies[0] == 1, "{copies:?}");
 }
 
 #[test]

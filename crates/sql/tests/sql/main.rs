@@ -6,6 +6,7 @@ mod catalog;
 mod clauses;
 mod engine;
 mod frozen_plans;
+mod joins;
 mod limits;
 mod negative;
 mod reads;

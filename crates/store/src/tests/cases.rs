@@ -930,3 +930,16 @@ fn compacting_the_log_hides_no_damage() {
     while !store.scrub(u64::MAX).unwrap() {}
     assert_eq!(holdings(&store), [(LEFT, 0, 2), (LEFT, 3, 5), (RIGHT, 0, 5)]);
 }
+
+#[test]
+fn a_snapshot_is_not_synced_during_an_append() {
+    let directory = five_ticks();
+    let store = open(&directory);
+    let writer = begin_snapshot(&store, ALL, 0, 5);
+    let append = store.0.tail.lock();
+    let (tell, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(writer.finish().is_ok()));
+    assert!(outcome.recv_timeout(std::time::Duration::from_millis(300)).is_err());
+    drop(append);
+    assert_eq!(outcome.recv(), Ok(true));
+}

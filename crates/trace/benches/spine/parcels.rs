@@ -20,6 +20,8 @@ pub struct Parcels {
     pub text: bool,
     /// So many more columns of text, which no correction changes.
     pub notes: usize,
+    /// What each of those has beyond its 5 to 30 bytes.
+    pub longer_by: usize,
 }
 
 fn draw(seed: u64, column: u64, below: u64) -> u64 {
@@ -57,7 +59,8 @@ impl Parcels {
             columns[6] = Arc::new(PrimitiveArray::<Decimal128Type>::from_iter_values(fixed(6, 20_000).map(i128::from)));
         }
         for note in 0..self.notes {
-            let text = |n: u64| format!("{n:015x}{n:015x}")[..5 + note * 7 % 24 + n as usize % 3].to_owned();
+            let len = |n: u64| 5 + note * 7 % 24 + n as usize % 3 + self.longer_by;
+            let text = |n: u64| format!("{n:015x}").repeat(len(n).div_ceil(15))[..len(n)].to_owned();
             columns.push(Arc::new(StringArray::from_iter_values(fixed(8 + note as u64, 1 << 60).map(text))));
         }
         Updates::new(columns, time, Vec::from_iter(changes.iter().map(|change| change.2)))

@@ -4,19 +4,29 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
+use serde::{Deserialize, Serialize};
+
 use super::Chunk;
-use crate::Schema;
 use crate::hash::Row;
 use crate::rows::Rows;
 use crate::schema::Lane;
+use crate::{Result, Schema, convert};
 
 /// Words are compared with their signs, which suits most numbers. Any order would be right. A lane beyond the last has no bounds.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct KeyBounds(Arc<[(i64, i64)]>);
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeyBounds(Arc<[(i64, i64)]>);
+
+impl Schema {
+    /// Those of so many `rows` of the key's columns.
+    pub fn key_bounds(&self, keys: &[ArrayRef], rows: usize) -> Result<KeyBounds> {
+        Ok(KeyBounds::of_rows(self, &convert::import_keys(self, keys, rows)?))
+    }
+}
 
 impl KeyBounds {
     /// Of the key's lanes of `rows`.
-    pub fn of_rows(schema: &Schema, rows: &Rows) -> Self {
+    pub(crate) fn of_rows(schema: &Schema, rows: &Rows) -> Self {
         let of_lane = |lane: usize| match schema.lanes()[lane] {
             Lane::Tail => (i64::MIN, i64::MAX),
             Lane::Null | Lane::Word => {
@@ -27,7 +37,7 @@ impl KeyBounds {
         Self(schema.key_lanes().map(of_lane).collect())
     }
 
-    pub fn of_chunks<'a>(chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
+    pub(crate) fn of_chunks<'a>(chunks: impl IntoIterator<Item = &'a Chunk>) -> Self {
         let mut keys = Rows::default();
         let of_chunk = |chunk: &Chunk| {
             let chunk = chunk.loaded();
@@ -39,24 +49,24 @@ impl KeyBounds {
     }
 
     /// The narrowest that cover both.
-    pub fn hull(self, other: &Self) -> Self {
+    pub(crate) fn hull(self, other: &Self) -> Self {
         if self.covers(other) {
             return self;
         }
         Self(self.pairs(other).map(|(own, other)| (own.0.min(other.0), own.1.max(other.1))).collect())
     }
 
-    pub fn covers(&self, other: &Self) -> bool {
+    pub(crate) fn covers(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
             || self.0.len() <= other.0.len()
                 && self.pairs(other).all(|(own, other)| own.0 <= other.0 && other.1 <= own.1)
     }
 
-    pub fn overlaps(&self, other: &Self) -> bool {
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
         self.pairs(other).all(|(own, other)| own.0 <= other.1 && other.0 <= own.1)
     }
 
-    pub fn contains(&self, key: &impl Row) -> bool {
+    pub(crate) fn contains(&self, key: &impl Row) -> bool {
         self.0
             .iter()
             .enumerate()

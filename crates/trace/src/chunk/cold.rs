@@ -26,6 +26,8 @@ use crate::builder::LONE_ROW_BYTES;
 const READ_SLACK_BYTES: usize = 8 << 10;
 /// About what a page takes in the cache beside its bytes.
 const PAGE_SLACK_BYTES: usize = 640;
+/// A read costs about as much as copying so many pages, so it takes in no more that nobody wants.
+const MAX_SKIPPED_PAGES: usize = 3;
 /// About what a source takes.
 const SOURCE_BYTES: usize = 96;
 /// One key in 120 that a chunk lacks then costs a read.
@@ -96,10 +98,22 @@ impl Pin {
 /// Work for another thread.
 pub type Job = Box<dyn FnOnce() + Send>;
 
+/// Reads that are handed to other threads together, when this is dropped.
+#[derive(Default)]
+pub(crate) struct Burst(Option<(Arc<ChunkCache>, Vec<Job>)>);
+
+impl Drop for Burst {
+    fn drop(&mut self) {
+        if let Some((cache, jobs)) = self.0.take() {
+            heap::uncounted(|| (cache.spawn)(jobs));
+        }
+    }
+}
+
 /// Keeps the cold chunks that probes use most. Merges and scans go past it.
 pub struct ChunkCache {
     pins: Mutex<Cache<u64, Pin, BySize>>,
-    spawn: Box<dyn Fn(Job) + Send + Sync>,
+    spawn: Box<dyn Fn(Vec<Job>) + Send + Sync>,
     next_id: AtomicU64,
     hits: AtomicU64,
     misses: AtomicU64,
@@ -126,8 +140,8 @@ pub struct CacheStats {
 }
 
 impl ChunkCache {
-    /// `spawn` may run a job at any time. If it never does, only workers wait for ever.
-    pub fn new(capacity_bytes: u64, spawn: impl Fn(Job) + Send + Sync + 'static) -> Self {
+    /// `spawn` may run each job at any time. If it never does, only workers wait for ever.
+    pub fn new(capacity_bytes: u64, spawn: impl Fn(Vec<Job>) + Send + Sync + 'static) -> Self {
         Self {
             pins: Mutex::new(Cache::with_weighter(capacity_bytes, BySize)),
             spawn: Box::new(spawn),
@@ -303,8 +317,8 @@ impl Chunk {
         chunk
     }
 
-    /// Like [`Self::read_for_probe`], for the `wanted` pages, which rise. Gives a pin for each.
-    pub(crate) fn read_pages(&self, wanted: &[usize], is_needed_now: bool) -> Vec<Pin> {
+    /// Like [`Self::read_for_probe`], for the `wanted` pages, which rise. Gives a pin for each, and adds the reads to `burst`.
+    pub(crate) fn read_pages(&self, wanted: &[usize], is_needed_now: bool, burst: &mut Burst) -> Vec<Pin> {
         let Some((cold, pages)) = self.cold().zip(self.pages()) else { return Vec::new() };
         // A block that was refused would leave the cache half changed.
         heap::uncounted(|| {
@@ -331,12 +345,17 @@ impl Chunk {
             let count = if unread.is_empty() { &cold.cache.hits } else { &cold.cache.misses };
             count.fetch_add(1, Relaxed);
             if unread.len() > usize::from(is_needed_now && may_block()) {
-                let chunk = self.clone();
-                (cold.cache.spawn)(Box::new(move || {
-                    let finish =
-                        |at: usize, read: &dyn Fn() -> _| _ = loads[at].upgrade().map(|load| _ = load.finish(read));
-                    chunk.cold().expect("it was cold").read_pages(chunk.schema(), &unread, finish);
-                }));
+                let (jobs, mut loads) =
+                    (&mut burst.0.get_or_insert_with(|| (cold.cache.clone(), Vec::new())).1, loads.into_iter());
+                for near in unread.chunk_by(|page, next| next - page <= 1 + MAX_SKIPPED_PAGES) {
+                    let (chunk, near, loads) =
+                        (self.clone(), near.to_vec(), Vec::from_iter(loads.by_ref().take(near.len())));
+                    jobs.push(Box::new(move || {
+                        let finish =
+                            |at: usize, read: &dyn Fn() -> _| _ = loads[at].upgrade().map(|load| _ = load.finish(read));
+                        chunk.cold().expect("it was cold").read_pages(chunk.schema(), &near, finish);
+                    }));
+                }
             }
             pins
         })
@@ -380,7 +399,7 @@ impl Chunk {
             }
         };
         let cold = self.cold().expect("only a cold chunk has a pin");
-        heap::uncounted(|| (cold.cache.spawn)(Box::new(read)));
+        heap::uncounted(|| (cold.cache.spawn)(vec![Box::new(read)]));
     }
 }
 

@@ -88,10 +88,12 @@ fn lanes_worth_moving(schema: &Schema, updates: Selection, changes: &[u64]) -> V
             Lane::Tail => pairs
                 .chunks(PAIRS_AT_ONCE)
                 .all(|pairs| are_equal(pairs) || !pairs.iter().map(words_of).any(|[a, b]| rows.tails_differ(a, b))),
-            Lane::Null | Lane::Word => rows.varies(lane) && pairs.chunks(PAIRS_AT_ONCE).all(are_equal),
+            Lane::Null | Lane::Word => pairs.chunks(PAIRS_AT_ONCE).all(are_equal),
         }
     };
-    Some(Vec::from_iter(varying().filter(follows_the_key))).filter(|moved| is_worth_it(moved.len())).unwrap_or_default()
+    Some(Vec::from_iter(varying().filter(|&lane| rows.varies(lane)).filter(follows_the_key)))
+        .filter(|moved| is_worth_it(moved.len()))
+        .unwrap_or_default()
 }
 
 fn are_few(changes: &[u64]) -> bool {

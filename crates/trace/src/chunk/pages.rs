@@ -56,8 +56,8 @@ pub(crate) struct Pager {
 }
 
 impl Pager {
-    /// Smaller chunks with the updates of `chunk`, which is loaded. They have pages if a key hash can tell which to read.
-    pub fn cut(&mut self, chunk: &Chunk) -> Vec<Paged> {
+    /// Smaller chunks with the updates of `chunk`, which is loaded. They have any pages that are wanted, if a key hash can tell which to read.
+    pub fn cut(&mut self, chunk: &Chunk, wants_pages: bool) -> Vec<Paged> {
         let page_bytes = PAGE_BYTES.max(MIN_HEADERS_A_PAGE * format::header_bytes(chunk.schema()));
         let rows_a_page = (page_bytes * chunk.len() / chunk.unshared_bytes()).max(1);
         // Words are packed a group at a time.
@@ -70,7 +70,7 @@ impl Pager {
         let pages = chunk.len().div_ceil(rows_a_page);
         let rows_a_chunk = pages.div_ceil((pages / pages_a_chunk).max(1)) * rows_a_page;
         let paged = |rows: Range<usize>| {
-            if !has_pages || rows.len() <= 2 * rows_a_page {
+            if !(has_pages && wants_pages) || rows.len() <= 2 * rows_a_page {
                 return Paged::whole(self.pack(chunk.schema(), [(chunk, rows)]));
             }
             let pages = Vec::from_iter(parts(rows, rows_a_page).map(|rows| self.pack(chunk.schema(), [(chunk, rows)])));

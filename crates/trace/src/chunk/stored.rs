@@ -123,10 +123,11 @@ impl ChunkLoader {
         chunk.load().map_or(0, |_| chunk.summary.encoded_bytes as usize)
     }
 
-    pub fn prefetch(&self) {
-        if let Some(chunk) = self.0.upgrade() {
-            chunk.prefetch_source();
-        }
+    /// Says that it will soon be loaded. Gives the bytes that this would read.
+    pub fn prefetch(&self) -> usize {
+        let Some(chunk) = self.0.upgrade().filter(|chunk| chunk.trie.get().is_none()) else { return 0 };
+        chunk.prefetch_source();
+        chunk.summary.encoded_bytes as usize
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::screen::Screen;
-use crate::{Chunk, Read, Snapshot};
+use crate::{Chunk, KeyBounds, Read, Snapshot};
 
 /// A key within the bounds of a chunk of narrower rows is simply taken to be there.
 const MIN_SOUGHT_ROW_BYTES: usize = 1 << 10;
@@ -13,28 +13,46 @@ const READS_A_TIMED_READ: usize = 64;
 const MAX_TIMED_READS: usize = 8;
 const MAX_TIMING: Duration = Duration::from_millis(100);
 
+/// The reads that some probes would make.
+#[derive(Default)]
 pub struct ProbeEstimate {
-    /// About what the keys' rows take. Each counts as the average of its chunk.
-    pub row_bytes: usize,
     cold_chunks: Vec<Chunk>,
+    /// No number of keys would need more.
+    most_reads: usize,
 }
 
 impl Snapshot {
-    /// `key_hashes` are distinct and in order. Nothing is read.
-    pub fn estimate_probe(&self, key_hashes: &[u64]) -> ProbeEstimate {
-        let mut row_bytes = vec![0; key_hashes.len()];
-        let mut cold_chunks = Vec::new();
+    /// About how much the rows of some keys within `bounds` take beyond `own_row_bytes` each. A row counts as the average of its
+    /// chunk. `key_hashes` are distinct and in order. Nothing is read, but what would be is added to `reads`.
+    pub fn estimate_probe(
+        &self,
+        key_hashes: &[u64],
+        bounds: &KeyBounds,
+        own_row_bytes: usize,
+        reads: &mut ProbeEstimate,
+    ) -> usize {
+        let (mut row_bytes, mut most_reads) = (vec![own_row_bytes; key_hashes.len()], 0);
         for run in &self.runs {
+            let is_in_bounds = run.cold_bounds().is_some_and(|cold| cold.overlaps(bounds));
+            let has_wider_rows = run.widest_row_bytes > own_row_bytes;
+            if !is_in_bounds && (!has_wider_rows || run.tally.cold_bytes == run.tally.bytes) {
+                continue;
+            }
+            most_reads += run.chunks().len();
             for (index, asked) in Screen::new(run, None).chunks_needed(&Read::all(), key_hashes, None) {
                 let chunk = &run.chunks()[index];
+                if chunk.cold().is_some() && !is_in_bounds {
+                    continue;
+                }
                 let bytes = chunk.row_bytes();
                 for key in asked.filter(|&key| bytes < MIN_SOUGHT_ROW_BYTES || may_have(chunk, key_hashes[key])) {
                     row_bytes[key] = bytes.max(row_bytes[key]);
                 }
-                cold_chunks.extend(chunk.cold().map(|_| chunk.clone()));
+                reads.cold_chunks.extend(chunk.cold().map(|_| chunk.clone()));
             }
         }
-        ProbeEstimate { row_bytes: row_bytes.iter().sum(), cold_chunks }
+        reads.most_reads = reads.most_reads.max(most_reads);
+        row_bytes.iter().map(|bytes| bytes - own_row_bytes).sum()
     }
 }
 
@@ -46,8 +64,9 @@ fn may_have(chunk: &Chunk, key_hash: u64) -> bool {
 }
 
 impl ProbeEstimate {
-    /// About how long its reads would take one after another. It blocks for a few of them, since a disk's speed changes.
-    pub fn time_reads(&self) -> Duration {
+    /// About how long the reads of so many `times` the keys would take one after another. It blocks for a few of them, since a
+    /// disk's speed changes.
+    pub fn time_reads(&self, times: usize) -> Duration {
         let reads = self.cold_chunks.len();
         let began = Instant::now();
         let sample = self.cold_chunks.iter().step_by(READS_A_TIMED_READ.max(reads.div_ceil(MAX_TIMED_READS)));
@@ -56,6 +75,8 @@ impl ProbeEstimate {
             chunk.read_past_cache();
             timed += 1;
         }
-        began.elapsed().mul_f64(reads as f64 / f64::from(timed.max(1)))
+        began
+            .elapsed()
+            .mul_f64(reads.saturating_mul(times).min(self.most_reads.max(reads)) as f64 / f64::from(timed.max(1)))
     }
 }

@@ -118,8 +118,11 @@ impl Keys {
 
     /// The keys that have `key_hash`. They are in order of their lanes.
     pub fn at_key_hash(&self, key_hash: u64) -> Range<usize> {
-        self.key_hashes.partition_point(|&other| other < key_hash)
-            ..self.key_hashes.partition_point(|&other| other <= key_hash)
+        // Key hashes are spread evenly, so a guess is seldom off by more than the root of their number.
+        let (all, first) = (&self.key_hashes, self.key_hashes.first().copied().unwrap_or(0));
+        let share = key_hash.saturating_sub(first) as f64 / (all.last().map_or(0, |last| last - first) as f64 + 1.0);
+        let start = gallop(0..all.len(), (share * all.len() as f64) as usize, |key| all[key] < key_hash);
+        start..gallop(start..all.len(), start, |key| all[key] <= key_hash)
     }
 
     /// The key of `row` among several that share its `key_hash`. Anyone can make any number of keys collide.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::find::Asked;
 use super::keys::Keys;
 use super::search::chunks_asked;
-use crate::chunk::{KeyBounds, Pin};
+use crate::chunk::{Burst, KeyBounds, Pin};
 use crate::run::Run;
 use crate::{Chunk, Read};
 
@@ -63,7 +63,7 @@ impl<'a> Screen<'a> {
     /// Has what the `needed` chunks hold of `key_hashes` read through the cache. If they `are_needed_now`, the first read is left for a
     /// caller that may block, which is quicker.
     pub fn read(self, needed: &[Asked], key_hashes: &[u64], are_needed_now: bool) -> Parts {
-        let (mut parts, mut wanted) = (Vec::new(), Vec::new());
+        let (mut parts, mut wanted, mut burst) = (Vec::new(), Vec::new(), Burst::default());
         for (at, (index, asked)) in needed.iter().enumerate() {
             let (chunk, own, is_needed_now) =
                 (&self.run.chunks()[*index], self.run.rows_of(*index), are_needed_now && at == 0);
@@ -84,7 +84,7 @@ impl<'a> Screen<'a> {
                     |&page: &usize| page >= later && rows_of(page).start < own.end && own.start < rows_of(page).end;
                 wanted.extend(pages.at(key_hash).filter(is_new));
             }
-            let pins = wanted.iter().zip(chunk.read_pages(&wanted, is_needed_now));
+            let pins = wanted.iter().zip(chunk.read_pages(&wanted, is_needed_now, &mut burst));
             parts.extend(pins.map(|(&page, pin)| Part {
                 index: *index,
                 page: Some(page),
@@ -94,6 +94,14 @@ impl<'a> Screen<'a> {
         }
         Parts(parts)
     }
+}
+
+/// About how many of `keys` the bounds of the cold chunks of `run` take in.
+pub(super) fn keys_in_cold_bounds(run: &Run, keys: &Keys) -> usize {
+    const KEYS_A_SAMPLE: usize = 64;
+    let sample = (0..keys.key_hashes.len()).step_by(KEYS_A_SAMPLE);
+    let within = run.cold_bounds().map_or(0, |bounds| sample.filter(|&key| bounds.contains(&keys.row(key))).count());
+    keys.key_hashes.len().min(within * KEYS_A_SAMPLE)
 }
 
 /// Chunks and pages of one run, in order. Those that are cold are being read.

@@ -5,6 +5,7 @@
 
 use super::drop_keyless;
 use super::keys::Keys;
+use super::screen::keys_in_cold_bounds;
 use super::search::Search;
 use crate::builder::CHUNK_BYTES;
 use crate::hash::Row;
@@ -141,8 +142,11 @@ impl<F: Fn(&str, &str) -> Ordering> Upserts<F> {
             self.unfinished.reset(schema.lanes().len());
             self.unfinished.gather(schema, &keys.rows, &all_vary, &[last]);
         }
-        self.table.heat.iter().for_each(|heat| heat.add(last_writes.len()));
-        let search = Search::new(self.table.runs_for(&self.read), keys.key_hashes.clone(), None);
+        let runs = self.table.runs_for(&self.read);
+        if let Some(heat) = &self.table.heat {
+            heat.add_with(last_writes.len(), runs.iter().map(|run| keys_in_cold_bounds(run, &keys)).max().unwrap_or(0));
+        }
+        let search = Search::new(runs, keys.key_hashes.clone(), None);
         Ok(Stretch { keys, last_writes, resolved: 0, search, sweeps: VecDeque::new(), swept: Rows::default() })
     }
 

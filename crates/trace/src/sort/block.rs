@@ -11,13 +11,17 @@ use crate::tails::{Tails, tail_bytes};
 use std::ops::Range;
 
 const WORDS_PER_CACHE_LINE: usize = 8;
+/// A wider lane, as those of text are, would leave others little room in its column. It is neither measured nor joined.
+const MAX_SHARING_BITS: u8 = 48;
+/// Such a lane mostly shows it among so many words.
+const SAMPLED_WORDS: usize = 8;
 
 pub(super) struct Block {
     /// One for each lane.
     fields: Vec<Field>,
     /// Each has a word for each row.
     columns: Vec<Vec<u64>>,
-    tails: Tails,
+    tails: Vec<u8>,
 }
 
 /// Where a lane is.
@@ -40,7 +44,7 @@ impl Block {
     /// The rows at `order`. `joined` is a buffer.
     pub fn new(schema: &Schema, rows: &Rows, order: &[u32], joined: &mut Vec<u64>) -> Self {
         let mut block =
-            Self { fields: Vec::new(), columns: Vec::new(), tails: Tails::with_capacity(rows.all_tail_bytes()) };
+            Self { fields: Vec::new(), columns: Vec::new(), tails: Vec::with_capacity(rows.all_tail_bytes()) };
         let reorder = |words: &[u64]| crate::take_values(words, order);
         joined.resize(rows.len(), 0);
         // The column that `joined` is to become, and how many of its bits are taken.
@@ -49,6 +53,11 @@ impl Block {
             let words = rows.lane(lane);
             if kind == Lane::Tail && rows.has_tails() && rows.constant(lane) != Some(0) {
                 block.add_tails(&rows.tails, reorder(words));
+                continue;
+            }
+            if Packing::fitting(&words[..words.len().min(SAMPLED_WORDS)]).bits > MAX_SHARING_BITS {
+                let (column, packing) = (block.add_column(reorder(words)), Packing { bits: 64, ..Packing::default() });
+                block.fields.push(Field::Bits { column, first_bit: 0, packing });
                 continue;
             }
             let packing = Packing::fitting(if rows.constant(lane).is_some() { &words[..1] } else { words });
@@ -78,7 +87,7 @@ impl Block {
     /// Adds a lane whose `words` refer to `tails`.
     fn add_tails(&mut self, tails: &Tails, mut words: Vec<u64>) {
         let start = self.tails.len();
-        self.tails.push_each(tails.as_bytes(), &mut words);
+        tails.write(&words, &mut self.tails);
         let mut end = start;
         for word in &mut words {
             end += tail_bytes(*word);
@@ -89,7 +98,7 @@ impl Block {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.columns.iter().map(|column| size_of_val(&column[..])).sum::<usize>() + self.tails.capacity_bytes()
+        self.columns.iter().map(|column| size_of_val(&column[..])).sum::<usize>() + self.tails.capacity()
     }
 
     /// Appends the rows in `range` to `rows`, and asks for as many after them.
@@ -114,7 +123,7 @@ impl Block {
                     let (words, tails) = rows.writer(lane, first_row);
                     let words = &mut words[..range.len()];
                     words.copy_from_slice(&ends[range.clone()]);
-                    tails.push_all(self.tails.as_bytes(), start, words);
+                    tails.push_all(&self.tails, start, words);
                 }
             }
         }

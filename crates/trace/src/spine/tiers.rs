@@ -23,22 +23,36 @@ const HEAT_HALF_LIFE_MS: u64 = 60_000;
 
 /// How many keys a spine has been probed for of late.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Heat(Arc<AtomicU64>);
+pub(crate) struct Heat(Arc<Probed>);
+
+#[derive(Debug, Default)]
+struct Probed {
+    keys: AtomicU64,
+    /// Those that the bounds of its cold runs may not have ruled out.
+    keys_in_bounds: AtomicU64,
+}
 
 impl Heat {
     pub fn add(&self, keys: usize) {
-        self.0.fetch_add(keys as u64, Relaxed);
+        self.add_with(keys, keys);
+    }
+
+    pub fn add_with(&self, keys: usize, keys_in_bounds: usize) {
+        self.0.keys.fetch_add(keys as u64, Relaxed);
+        self.0.keys_in_bounds.fetch_add(keys_in_bounds as u64, Relaxed);
     }
 
     /// Time has moved on from `before` to `now`.
     pub fn fade(&self, before: Time, now: Time) {
         if before.0 / HEAT_HALF_LIFE_MS < now.0 / HEAT_HALF_LIFE_MS {
-            self.0.store(self.keys() / 2, Relaxed);
+            [&self.0.keys, &self.0.keys_in_bounds]
+                .iter()
+                .for_each(|count| count.store(count.load(Relaxed) / 2, Relaxed));
         }
     }
 
     fn keys(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.0.keys.load(Relaxed)
     }
 }
 
@@ -78,6 +92,8 @@ pub struct Move {
     chunks: Vec<Chunk>,
     /// Whether probes would read them often.
     is_probed: bool,
+    /// Whether bounds have lately spared them that, as they do while keys rise.
+    is_out_of_bounds: bool,
     /// Whether most of the spine's keys are in other runs.
     is_sparse: bool,
 }
@@ -119,7 +135,8 @@ impl Move {
         let stats = spine.stats();
         let full_chunks = stats.stored_updates / spine.schema.chunk_rows();
         let is_probed = spine.heat.keys() > full_chunks as u64;
-        Some(Self { chunks, is_probed, is_sparse: 3 * run_bytes < stats.stored_bytes })
+        let is_out_of_bounds = spine.heat.0.keys_in_bounds.load(Relaxed) <= full_chunks as u64;
+        Some(Self { chunks, is_probed, is_out_of_bounds, is_sparse: 3 * run_bytes < stats.stored_bytes })
     }
 
     /// Reads the chunks.
@@ -139,14 +156,16 @@ impl Move {
         let _pins = Vec::from_iter(self.chunks.iter().map(Chunk::read_ahead));
         let loaded = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.loaded().into_owned()));
         let aids = if self.is_probed { aids } else { ProbeAids::None };
+        // Pages and filters double the cost of each merge. So they go only to runs that are read, or that will last.
+        let is_passing = self.is_out_of_bounds && self.is_sparse;
         let mut pager = Pager::default();
         let groups =
             Vec::from_iter(loaded.iter().map(|chunk| match aids > ProbeAids::None && !chunk.ends_with_huge_row() {
-                true => pager.cut(chunk),
+                true => pager.cut(chunk, !is_passing),
                 false => vec![Paged::whole(chunk.clone())],
             }));
         let aids_with_filter = if self.is_sparse { ProbeAids::ForPresentKeys } else { ProbeAids::ForAbsentKeys };
-        let filter = (aids >= aids_with_filter).then(|| Arc::new(filter_of(&loaded)));
+        let filter = (aids >= aids_with_filter && !is_passing).then(|| Arc::new(filter_of(&loaded)));
         let bounds = KeyBounds::of_chunks(&loaded);
         let bytes = Vec::from_iter(groups.iter().flatten().map(|paged| paged.bytes.clone()));
         let mut sources = write(&bytes)?.into_iter();

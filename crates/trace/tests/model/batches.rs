@@ -82,6 +82,55 @@ fn wide_rows_with_much_text_have_one_order_however_they_are_sorted_and_merged() 
 }
 
 #[test]
+fn input_that_is_in_order_of_key_hash_or_nearly_so_gives_the_batch_that_any_other_order_does() {
+    for seed in 0..24 {
+        let mut source = if seed % 3 == 0 { Source::corrected(seed) } else { Source::new(seed) };
+        let schema = source.schema.clone();
+        let drawn = source.updates(14_000, 0, seed % 2 * 3);
+        let key_hashes = schema.key_hashes(&drawn.columns[..schema.key().len()], drawn.len()).unwrap();
+        let mut rows = Vec::from_iter(0..drawn.len() as u32);
+        rows.sort_by_key(|&row| key_hashes[row as usize]);
+        if seed % 4 == 3 {
+            rows.rotate_left(*[1, 16, 3088, 13_999].choose(&mut source.rng).unwrap());
+        }
+        let mut cuts =
+            Vec::from_iter((0..[0, 5, 300][seed as usize / 3 % 3]).map(|_| source.rng.random_range(0..rows.len())));
+        cuts.extend([0, 0, 3072, rows.len(), rows.len()]);
+        cuts.sort_unstable();
+        let part = |cut: &[usize]| drawn.take(&UInt32Array::from(rows[cut[0]..cut[1]].to_vec())).unwrap();
+        let listed = |parts: &[Updates]| {
+            let batch = Batch::decode(&schema, Batch::sort(&schema, parts).unwrap().to_bytes()).unwrap();
+            Vec::from_iter(batch.chunks().iter().flat_map(|chunk| list(&schema, &chunk.updates(None).unwrap())))
+        };
+        let (sorted, all) = (listed(&Vec::from_iter(cuts.windows(2).map(part))), [drawn.clone()]);
+        assert!(sorted == listed(&all) && Map::from_iter(sorted) == map_of(&schema, &all), "seed {seed}");
+    }
+}
+
+#[test]
+fn texts_of_every_length_are_read_back_and_bytes_that_are_not_text_are_refused() {
+    let (text, bytes) = (Column::new(DataType::Utf8, true), Column::new(DataType::Binary, true));
+    let schema = Schema::new(vec![], vec![text, bytes]).unwrap();
+    for (letter, longest) in ["a", "é"].into_iter().flat_map(|letter| [30, 47, 70, 300].map(|it| (letter, it))) {
+        let text = |len: usize| (!len.is_multiple_of(7)).then(|| letter.repeat(len / letter.len()) + &len.to_string());
+        let texts = StringArray::from_iter((0..longest).map(text));
+        let columns: Vec<ArrayRef> = vec![Arc::new(texts.clone()), Arc::new(BinaryArray::from(texts))];
+        let parts = [Updates::new(columns, Time(1), vec![1; longest])];
+        let batch = Batch::sort(&schema, &parts).unwrap();
+        assert!(stored(&batch) == map_of(&schema, &parts));
+
+        let mut damaged = batch.to_bytes()[0].to_vec();
+        let repeated = letter.repeat(8 / letter.len());
+        let tails = damaged.windows(9).position(|it| it.starts_with(repeated.as_bytes()) && it[8].is_ascii_digit());
+        damaged[tails.unwrap()] = 0xff;
+        let checksum = crc_fast::crc32_iscsi(&damaged[4..]);
+        damaged[..4].copy_from_slice(&checksum.to_le_bytes());
+        let read = Chunk::decode(&schema, damaged.into()).and_then(|chunk| chunk.updates(None));
+        assert_eq!(read, Err(Error::Damaged("its text is not UTF-8")), "{letter} {longest}");
+    }
+}
+
+#[test]
 fn input_larger_than_one_sort_is_still_one_batch() {
     let mut source = Source::of(numbers_schema(), StdRng::seed_from_u64(3), 200_000);
     let parts = [source.updates(300_000, 1, 2)];

@@ -43,7 +43,10 @@ impl Disk {
                 job();
             }
         };
-        Self { cache: Arc::new(ChunkCache::new(cache_bytes, spawn)), faults: Arc::default() }
+        Self {
+            cache: Arc::new(ChunkCache::new(cache_bytes, move |jobs| jobs.into_iter().for_each(&spawn))),
+            faults: Arc::default(),
+        }
     }
 
     pub fn read_bytes(&self) -> usize {
@@ -226,7 +229,7 @@ impl Worker {
     fn new() -> Self {
         let reads = Arc::<Mutex<Vec<Job>>>::default();
         let queue = reads.clone();
-        let cache = Arc::new(ChunkCache::new(0, move |job| queue.lock().unwrap().push(job)));
+        let cache = Arc::new(ChunkCache::new(0, move |jobs| queue.lock().unwrap().extend(jobs)));
         Self { disk: Disk { cache, faults: Arc::default() }, reads, is_woken: Arc::default(), stops: 0 }
     }
 

@@ -36,6 +36,27 @@ proptest! {
         let projected = Updates { columns: columns.iter().map(|&column| updates.columns[column].clone()).collect(), ..updates };
         assert!(sums(batch.read(Read::all().project_net(columns)).map(Result::unwrap)) == sums([projected]));
     }
+
+    #[test]
+    fn a_net_probe_adds_up_to_the_same_as_a_plain_one(seed: u64) {
+        let mut source = if seed.is_multiple_of(3) { Source::corrected(seed) } else { Source::new(seed) };
+        let len = *[1, 65, 300, 5000].choose(&mut source.rng).unwrap();
+        let runs = Vec::from_iter((0..source.rng.random_range(1..5)).map(|time| source.updates(len, time, time + 1)));
+        let batch = |updates| Batch::sort(&source.schema, std::slice::from_ref(updates)).unwrap();
+        let snapshot = Snapshot::of(&source.schema, runs.iter().map(batch));
+        let keys = runs[0].slice(0, len.min(if source.schema.key().is_empty() { 2 } else { 40 }));
+        let columns = Vec::from_iter((0..keys.columns.len()).filter(|_| source.rng.random_ratio(1, 3)));
+        let found = |read| {
+            let probe = snapshot.probe(&keys.columns[..source.schema.key().len()], keys.len(), read).unwrap();
+            sums(probe.map(Result::unwrap).map(|Matches { probes, mut updates }| {
+                updates.columns.push(Arc::new(probes));
+                updates
+            }))
+        };
+        for read in [Read::all(), Read::contents(Time(2)), Read::history(Time(1), Time(3))] {
+            assert!(found(read.clone().project_net(columns.clone())) == found(read.project(columns.clone())));
+        }
+    }
 }
 
 #[test]

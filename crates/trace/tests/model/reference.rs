@@ -107,6 +107,7 @@ fn random_array(data_type: &DataType, len: usize, rng: &mut StdRng) -> ArrayRef 
         0 => "\0".repeat((number >> 3 & 31) as usize),
         1 => format!("sixteen bytes ..{}", number >> 3),
         2 if narrowing == 0 => format!("é{number}").repeat(8),
+        3 if narrowing == 64 => format!("{:>1$}", number >> 11, (number >> 3 & 255) as usize),
         _ => format!("{}", number >> 3),
     };
     let numbers = numbers.iter();

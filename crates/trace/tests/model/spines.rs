@@ -113,6 +113,19 @@ impl Pair {
         let saved = saved.map(|chunks| Batch::from_chunks(&schema, chunks.flatten().collect()).unwrap());
         assert!(observed(&schema, Snapshot::of(&schema, saved).read(Read::all())) == answer || has_staged);
 
+        let canonical = |snapshot: &Snapshot, range| {
+            let chunks = snapshot.compact_canonically(range, read.clone()).flatten();
+            Vec::from_iter(chunks.map(|chunk| chunk.as_bytes()))
+        };
+        let mut saved = Vec::new();
+        for &range in read.key_hashes.ranges() {
+            let chunks = canonical(&snapshot, range);
+            let merged = Snapshot::of(&schema, [Batch::merge(&schema, &snapshot.batches(range, read.through))]);
+            assert!(chunks == canonical(&merged, HashRange::ALL), "{read:?} of {schema:?} depends on the runs");
+            saved.push(Batch::decode(&schema, chunks).unwrap());
+        }
+        assert!(observed(&schema, Snapshot::of(&schema, saved).read(Read::all())) == answer || has_staged);
+
         self.check_probe(&snapshot, read, &answer);
     }
 

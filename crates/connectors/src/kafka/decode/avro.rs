@@ -3,6 +3,7 @@
 //! Nothing is lost or judged on the way: a number keeps its digits, and bytes, dates and times are text as SQL writes them.
 //! Only its column decides whether a value fits, so a field that has no column can't reject its message.
 
+mod columns;
 mod registry;
 mod schema;
 

@@ -36,6 +36,7 @@ pub fn is_understood(to: &SqlType) -> bool {
     !matches!(to, SqlType::Opaque(name) if UNDERSTOOD.split(' ').all(|known| known != &**name))
 }
 
+#[inline]
 pub fn is_placeholder(json: &str) -> bool {
     let bare = json.bytes().filter(|byte| !br#"[]{}"\ "#.contains(byte));
     PLACEHOLDERS.iter().any(|placeholder| json.len() > placeholder.len() && bare.clone().eq(placeholder.bytes()))
@@ -78,24 +79,35 @@ pub fn read<'a>(
     }
     columns.fill_from_value(row, &part("after")?.ok_or("it has no \"after\"")?, &layout.spellings)?;
 
-    // An update that has a column's old value has its new one too.
-    let mut doubted =
-        layout.without_placeholder.iter().filter(|&&it| row[it] == Cell::Null && !had_value.contains(&it));
-    if let Some(&column) = doubted.next().filter(|_| is_update || had_other_key) {
-        let name = columns.table.schema.field(column).name();
-        let reason = format!("its NULL in \"{name}\" may stand for a long array that the update left alone");
-        let short = format!("If PostgreSQL never stores its arrays apart, {}.", columns.setting("short_arrays = true"));
-        match true_nulls {
-            None => {
-                let full = columns.setting("replica_identity = 'full'");
-                let demand = format!("If the upstream table has REPLICA IDENTITY FULL, {full}. {short}");
-                return Err(Rejection { reason, demand: Some(demand) });
-            }
-            Some(TrueNulls::FullIdentity) if is_update && before.is_none() => {
-                return Err(format!("{reason}, since it was logged without REPLICA IDENTITY FULL. {short}").into());
-            }
-            Some(_) => {}
-        }
+    if is_update || had_other_key {
+        // An update that has a column's old value has its new one too.
+        check_arrays(row, &had_value, is_update && before.is_none(), true_nulls, layout, columns)?;
     }
     Ok((1, is_update.then_some(former_key)))
+}
+
+/// For a `row` that may be an update's. Fails if it has a NULL that may stand for a long array, outside the `known` columns.
+pub fn check_arrays(
+    row: &Row,
+    known: &[usize],
+    lacks_old_row: bool,
+    true_nulls: Option<TrueNulls>,
+    layout: &Layout,
+    columns: &Columns,
+) -> Result<(), Rejection> {
+    let doubted = layout.without_placeholder.iter().find(|&&it| row[it] == Cell::Null && !known.contains(&it));
+    let Some(name) = doubted.map(|&column| columns.table.schema.field(column).name()) else { return Ok(()) };
+    let reason = || format!("its NULL in \"{name}\" may stand for a long array that the update left alone");
+    let short = || format!("If PostgreSQL never stores its arrays apart, {}.", columns.setting("short_arrays = true"));
+    match true_nulls {
+        None => {
+            let full = columns.setting("replica_identity = 'full'");
+            let demand = format!("If the upstream table has REPLICA IDENTITY FULL, {full}. {}", short());
+            Err(Rejection { reason: reason(), demand: Some(demand) })
+        }
+        Some(TrueNulls::FullIdentity) if lacks_old_row => {
+            Err(format!("{}, since it was logged without REPLICA IDENTITY FULL. {}", reason(), short()).into())
+        }
+        Some(_) => Ok(()),
+    }
 }

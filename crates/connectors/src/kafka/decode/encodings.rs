@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use repr::TimeZone;
-use sql::{Relation, Result, SqlType, quote_literal, spelled};
+use sql::{Connector, Relation, Result, SqlType, quote_literal, spelled};
 
 use super::columns::Columns;
 use super::spelling::{Spelling, Unit};
@@ -22,22 +22,18 @@ pub struct Encodings {
 
 impl Encodings {
     pub fn parse(option: &str, has_text_decimals: bool, table: &Relation) -> Result<Self> {
-        let (mut declared, mut is_quoted) = (BTreeMap::new(), false);
-        let ends_entry = |each| {
-            is_quoted ^= each == '"';
-            each == ',' && !is_quoted
-        };
-        for entry in option.split(ends_entry).map(str::trim).filter(|entry| !entry.is_empty()) {
-            let (name, word) = entry.rsplit_once(char::is_whitespace).unwrap_or((entry, ""));
-            let quoted = name.trim_end().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-            let name = quoted.map_or(name.trim_end().into(), |it| it.replace("\"\"", "\""));
+        let mut declared = BTreeMap::new();
+        for (name, word) in Connector::encodings_in(option) {
             let Some((column, field)) = table.schema.column_with_name(&name) else {
                 return Err(invalid(format!("the option encodings names \"{name}\", which is no column")));
             };
             let to = SqlType::of_field(field);
             let to = to.item().unwrap_or(&to);
             let spelling = named(word, to).ok_or_else(|| {
-                invalid(format!("the encoding of column \"{name}\" must be one of {}|text", choices(to)))
+                invalid(format!(
+                    "the encoding of column \"{name}\" must be one of {}|text",
+                    choices(to).trim_end_matches("|text")
+                ))
             })?;
             declared.insert(column, (word.to_owned(), spelling));
         }
@@ -57,7 +53,7 @@ impl Encodings {
             _ if is_decimal(to) && self.has_text_decimals => Spelling::Text,
             _ if is_decimal(to) && is_debezium => undeclared(Spelling::Decimal { scale: 0 }),
             _ if is_decimal(to) || to.is_numeric() && is_debezium => undeclared(Spelling::Number),
-            SqlType::Json | SqlType::Jsonb if !is_debezium => Spelling::Json,
+            SqlType::Json | SqlType::Jsonb if !is_debezium => undeclared(Spelling::Json),
             SqlType::Char if is_debezium => Spelling::Padded,
             _ if is_debezium && !debezium::is_understood(to) => Spelling::Unknown,
             _ => Spelling::Text,
@@ -78,6 +74,15 @@ impl Encodings {
     }
 
     fn demand(&self, column: usize, is_debezium: bool, columns: &Columns) -> Rejection {
+        if matches!(columns.item_type(column), SqlType::Json | SqlType::Jsonb) {
+            let [text, json] = ["text", "json"].map(|word| self.setting(|it| (it == column).then_some(word), columns));
+            let demand =
+                format!("If such a string holds the document, as Debezium's does, {text}. If it is a string, {json}.");
+            return Rejection {
+                reason: "which may be a string, or a document within one".into(),
+                demand: Some(demand),
+            };
+        }
         // One statement is to mend all the columns that Debezium encodes by default.
         let lacks = |it: usize| match columns.item_type(it) {
             _ if it == column || !is_debezium || !columns.is_filled(it) || self.declared.contains_key(&it) => {
@@ -113,6 +118,7 @@ fn choices(to: &SqlType) -> &'static str {
     match to {
         SqlType::Date => "days|milliseconds",
         SqlType::Bytea => "base64|hex",
+        SqlType::Json | SqlType::Jsonb => "json|text",
         _ if to.is_numeric() || is_decimal(to) => "scale(N)",
         _ => UNITS,
     }
@@ -122,6 +128,7 @@ fn named(word: &str, to: &SqlType) -> Option<Spelling> {
     let unit = UNITS.split('|').zip([Unit::Seconds, Unit::Millis, Unit::Micros, Unit::Nanos]).find(|it| it.0 == word);
     match (to, word) {
         (_, "text") => Some(Spelling::Text),
+        (SqlType::Json | SqlType::Jsonb, _) => (word == "json").then_some(Spelling::Json),
         (SqlType::Date | SqlType::Timestamp(_), "days") => Some(Spelling::Days),
         (SqlType::Date | SqlType::Timestamp(_), _) => Some(Spelling::Timestamp(unit?.1)),
         (SqlType::Time, _) => Some(Spelling::Time(unit?.1)),

@@ -6,11 +6,10 @@ use std::borrow::Cow;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
-use serde_json::value::RawValue;
 use sql::{Zone, print};
 
 use super::{Reason, Rejection};
-use crate::format::json::text_of;
+use crate::format::json::{Raw, text_of};
 
 /// No column holds a longer number, and printing one takes quadratic time.
 const MAX_DECIMAL_BYTES: usize = 1024;
@@ -61,17 +60,35 @@ pub enum Spelling {
     Zoneless(Box<Spelling>),
     /// One that is not understood, so only null can be read.
     Unknown,
-    /// A count is rejected, or an encoded string where the inner one is for such. That reads any other value.
+    /// A count is rejected, or an encoded string where the inner one is for such. So is a string of JSON where that is for JSON.
+    /// The inner one reads any other value.
     Undeclared(Box<Spelling>, Rejection),
 }
 
 impl Spelling {
+    /// What [`Self::text`] gives for most values, which is just a part of them.
+    #[inline(always)]
+    pub fn plain_text<'a>(&self, value: Raw<'a>) -> Option<&'a str> {
+        match self {
+            Self::Text => value.plain_text(),
+            _ => None,
+        }
+    }
+
     /// A failure goes on from "the column has ...".
     #[inline]
-    pub fn text<'a>(&self, value: &'a RawValue) -> Result<Option<Cow<'a, str>>, Rejection> {
+    pub fn text<'a>(&self, value: Raw<'a>) -> Result<Option<Cow<'a, str>>, Rejection> {
         let json = value.get();
-        if *self == Self::Json && json != "null" {
-            return Ok(Some(json.into()));
+        match self {
+            Self::Json if json != "null" => return Ok(Some(json.into())),
+            Self::Undeclared(inner, rejection) if **inner == Self::Json => {
+                let string = json.starts_with('"').then(|| text_of(value).ok()?).flatten();
+                if string.is_some_and(|text| serde_json::from_str::<Raw>(&text).is_ok()) {
+                    return Err(rejection.clone().after(&format!("{json:.100},")));
+                }
+                return inner.text(value);
+            }
+            _ => {}
         }
         match text_of(value).map_err(|why| why.to_string())? {
             Some(text) if *self != Self::Text => Ok(Some(self.respelled(json, &text)?.map_or(text, Cow::Owned))),
@@ -103,7 +120,7 @@ impl Spelling {
                 text.strip_suffix('Z').or(text.strip_suffix("+00")).unwrap_or(text).into()
             }
             (Self::Array(spelling), b'[', _) => {
-                let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
+                let items: Vec<Raw> = serde_json::from_str(json).map_err(|error| error.to_string())?;
                 print::array(items.into_iter().map(|item| spelling.text(item)).collect::<Result<Vec<_>, _>>()?)
             }
             (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use arrow::array::{Array, AsArray, RecordBatch};
 use rdkafka::{Message, Offset};
 use sql::{Connector, Result};
 
+use crate::kafka::encode::Objects;
 use crate::kafka::{Topic, native, peek};
 
+/// The library then chooses.
+pub const ANY_PARTITION: i32 = -1;
 const NOTE: &str = "partitions";
 const BY_SPELLING_NOTE: &str = "partitions_by_spelling";
 const SAMPLED_KEYS_A_PARTITION: usize = 64;
@@ -26,6 +30,31 @@ impl Spread {
 
     pub fn note(self) -> (String, String) {
         (if self.is_by_spelling { BY_SPELLING_NOTE } else { NOTE }.into(), self.partitions.to_string())
+    }
+
+    /// Each row's. It is the one that Java's clients choose for its key, except that all spellings of a key share one.
+    pub fn partitions_of(
+        spread: Option<Self>,
+        key: &[usize],
+        rows: &RecordBatch,
+        objects: &Objects,
+    ) -> Result<Vec<i32>> {
+        let Some(Self { partitions: count, is_by_spelling }) = spread.filter(|_| !key.is_empty()) else {
+            return Ok(vec![ANY_PARTITION; rows.num_rows()]);
+        };
+        let identity = sql::Identity::by_key(rows.schema_ref(), key)?;
+        let sort_keys = |&column: &usize| (column, identity.sort_keys(rows, column).filter(|_| !is_by_spelling));
+        let sort_keys = Vec::from_iter(key.iter().map(sort_keys));
+        let mut bytes = Vec::new();
+        let of_row = |row| {
+            bytes.clear();
+            objects.put_some(sort_keys.iter().filter(|it| it.1.is_none()).map(|it| it.0), row, &mut bytes);
+            for values in sort_keys.iter().filter_map(|it| it.1.as_ref()).filter(|values| values.is_valid(row)) {
+                bytes.extend_from_slice(values.as_binary::<i32>().value(row));
+            }
+            native::partition_of(&bytes, count)
+        };
+        Ok((0..rows.num_rows()).map(of_row).collect())
     }
 
     /// For a sink that has noted none. Its topic may have grown to its `present` size since the sink last ran, so this is the

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use node::Time;
 use rdkafka::Offset;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -13,21 +13,21 @@ use sql::{Error, Result};
 use super::ends::{self, End, Ends};
 use super::settings::Settings;
 use super::spread::Spread;
-use crate::kafka::encode::{Objects, put_event};
+use crate::kafka::encode::{Objects, put_change, put_event};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::progress::{self, Entry};
 use crate::kafka::{Context, Envelope, FIRST_WAIT, Reports, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
 use crate::options::invalid;
 use crate::sink::pairs::{Pair, Pairs};
-use crate::sink::{Delivered, Identity, Step, diffs};
+use crate::sink::{Delivered, Identity, RETRACTED, Step, diffs};
+use crate::verify::tally::Difference;
 
+pub const TIME_HEADER: &str = "time";
 /// After so long with no message delivered, the transaction is given up.
 const MAX_STALL: Duration = Duration::from_secs(20);
 const POLL_WAIT: Duration = Duration::from_millis(1);
 /// How often it makes sure that the topic is still the same.
 const REVIEW_SPACING: Duration = Duration::from_secs(1);
-/// The library then chooses.
-const ANY_PARTITION: i32 = -1;
 const MAX_BATCH_BYTES: u64 = 1_000_000;
 /// Of the messages that wait to be delivered, unless one alone takes more.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
@@ -49,7 +49,7 @@ pub struct Writer {
     /// Where the partitions ended when this writer took over, and under which leaders.
     began_at: Ends,
     /// Where the sink's messages end.
-    ends: Ends,
+    pub ends: Ends,
     producer: BaseProducer<Context>,
     /// The bytes sent since the library's queue was last emptied, if that has room for more than [`MAX_QUEUED_BYTES`].
     queued_bytes: Option<u64>,
@@ -179,20 +179,18 @@ impl Writer {
 
     pub fn write(&mut self, step: Step, rows: &RecordBatch) -> Result<()> {
         let objects = Objects::new(rows)?;
-        let partitions = self.partitions_of(rows, &objects)?;
-        let has_key = !self.settings.key.is_empty();
+        let partitions = Spread::partitions_of(self.spread, &self.settings.key, rows, &objects)?;
         let mut key = Vec::new();
         let mut json = Vec::new();
         for (row, (&diff, partition)) in diffs(rows).iter().zip(partitions).enumerate() {
             key.clear();
             json.clear();
             objects.put_some(self.settings.key.iter().copied(), row, &mut key);
+            objects.put_row(row, &mut json);
             if self.settings.envelope == Envelope::None {
-                objects.put_change(step.time, diff, row, &mut json);
-                self.send_change(partition, has_key.then_some(&key), Some(&json), None)?;
+                self.send_row(step, partition, &key, &json, diff)?;
                 continue;
             }
-            objects.put_row(row, &mut json);
             key.extend(partition.to_le_bytes());
             if step.is_snapshot {
                 self.send_pair(step, &Pair { key: &key, before: None, after: Some(&json) })?;
@@ -203,25 +201,34 @@ impl Writer {
         Ok(())
     }
 
-    /// Each row's. It is the one that Java's clients choose for its key, except that all spellings of a key share one.
-    fn partitions_of(&self, rows: &RecordBatch, objects: &Objects) -> Result<Vec<i32>> {
-        let key = &self.settings.key;
-        let Some(Spread { partitions: count, is_by_spelling }) = self.spread else {
-            return Ok(vec![ANY_PARTITION; rows.num_rows()]);
-        };
-        let identity = sql::Identity::by_key(rows.schema_ref(), key)?;
-        let sort_keys = |&column: &usize| (column, identity.sort_keys(rows, column).filter(|_| !is_by_spelling));
-        let sort_keys = Vec::from_iter(key.iter().map(sort_keys));
-        let mut bytes = Vec::new();
-        let of_row = |row| {
-            bytes.clear();
-            objects.put_some(sort_keys.iter().filter(|it| it.1.is_none()).map(|it| it.0), row, &mut bytes);
-            for values in sort_keys.iter().filter_map(|it| it.1.as_ref()).filter(|values| values.is_valid(row)) {
-                bytes.extend_from_slice(values.as_binary::<i32>().value(row));
-            }
-            native::partition_of(&bytes, count)
-        };
-        Ok((0..rows.num_rows()).map(of_row).collect())
+    /// Sends what gives consumers the rows that are here, in place of those that are there. Its key ends in its partition.
+    pub fn correct(&mut self, step: Step, Difference { key, here, there, count, .. }: &Difference) -> Result<()> {
+        if self.settings.envelope != Envelope::None {
+            return self.send_pair(step, &Pair { key, before: there.as_deref(), after: here.as_deref() });
+        }
+        let (key, partition) = key.split_last_chunk().expect("it has been added");
+        let mut rows = here.iter().map(|row| (row, *count)).chain(there.iter().map(|row| (row, -count)));
+        rows.try_for_each(|(row, diff)| self.send_row(step, i32::from_le_bytes(*partition), key, row, diff))
+    }
+
+    /// With no envelope, or as an addition.
+    fn send_row(&mut self, step: Step, partition: i32, key: &[u8], row: &[u8], diff: i64) -> Result<()> {
+        let key = Some(key).filter(|_| !self.settings.key.is_empty());
+        if !self.settings.appends {
+            let mut json = std::mem::take(&mut self.value);
+            json.clear();
+            put_change(step.time, diff, row, &mut json);
+            self.send_change(partition, key, Some(&json), None)?;
+            self.value = json;
+            return Ok(());
+        } else if diff < 0 && !self.settings.skips_retractions {
+            let message =
+                format!("the sink only appends, but a row was retracted: {:.200}", String::from_utf8_lossy(row));
+            let hint =
+                "To deliver only the rows that are added, ALTER SINK ... SET (on_retraction = 'skip'), and RESUME.";
+            return Err(Error::new(RETRACTED, message).with_hint(hint));
+        }
+        (0..diff).try_for_each(|_| self.send_change(partition, key, Some(row), Some(time_header(step.time))))
     }
 
     pub fn end_time(&mut self, sink: Identity, step: Step) -> Result<()> {
@@ -304,13 +311,7 @@ impl Writer {
         let (key, partition) = pair.key.split_last_chunk().expect("it has been added");
         let partition = i32::from_le_bytes(*partition);
         if self.settings.envelope == Envelope::Upsert {
-            let time = Header { key: "time", value: Some(&step.time.to_string()) };
-            return self.send_change(
-                partition,
-                Some(key),
-                pair.after,
-                Some(OwnedHeaders::new_with_capacity(1).insert(time)),
-            );
+            return self.send_change(partition, Some(key), pair.after, Some(time_header(step.time)));
         }
         let mut json = std::mem::take(&mut self.value);
         json.clear();
@@ -382,6 +383,10 @@ impl Writer {
         let cause = self.producer.context().reports.lock().failure.take();
         self.settings.topic.failure(cause.unwrap_or(error))
     }
+}
+
+fn time_header(time: Time) -> OwnedHeaders {
+    OwnedHeaders::new_with_capacity(1).insert(Header { key: TIME_HEADER, value: Some(&time.to_string()) })
 }
 
 /// Until it timed out, an open transaction would keep consumers from all later messages.

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use rdkafka::Offset;
 use sql::{Connector, Error, Result};
 
 use super::settings::Settings;
+use super::start::{self, Start};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::thread::OnThread;
 use crate::kafka::{Topic, topic_note};
 use crate::kinds::{Checked, New};
-use crate::options::Options;
+use crate::options::{Options, invalid};
 
 /// The note of how many partitions there were when the source was made. Later ones are read from offset zero.
 pub const FIRST_PARTITIONS: &str = "partitions";
@@ -20,13 +20,20 @@ const MAX_TASKS_A_NODE: usize = 4;
 
 pub async fn check(new: &New) -> Result<Checked> {
     let table = new.table.as_ref().ok_or_else(|| Error::internal("a Kafka source has a table"))?;
-    let settings = Settings::of(&new.options, table)?;
+    let settings = Settings::of(&new.options, table, &new.draft)?;
+    let start = match &new.existing {
+        None => Start::of(&new.options)?,
+        Some(old) if start::OPTIONS.iter().all(|it| old.options.get(*it) == new.draft.options.get(*it)) => {
+            Start::Earliest
+        }
+        Some(_) => return Err(invalid("a source's start can't be changed").with_hint("Create another source.")),
+    };
     let mut notes = BTreeMap::from([topic_note(new)?]);
     let name = settings.topic.name.clone();
     let asking = OnThread::new("kafka-ask", Inquiry::new(settings.topic)?)?;
-    let ask = |inquiry: &mut Inquiry| {
+    let ask = move |inquiry: &mut Inquiry| {
         let (origin, count) = inquiry.describe()?;
-        let firsts = inquiry.offsets(&Vec::from_iter(0..count), Offset::Beginning)?;
+        let firsts = start.offsets(inquiry, count)?;
         inquiry.require_readable()?;
         Ok((firsts, origin))
     };

@@ -14,6 +14,7 @@ use sql::{Error, Result, SqlState};
 use super::order::Order;
 use super::place::Place;
 use super::start_over;
+use crate::kafka::decode::{Metadata, Rules, headers_as_json};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::messages::{Message, Messages};
 use crate::kafka::thread::OnThread;
@@ -51,6 +52,7 @@ struct Fetcher {
     origin: Origin,
     origin_checked: Option<Instant>,
     order: Option<Order>,
+    reads_headers: bool,
     /// Where each partition was resumed, until it has given a message after that.
     resumed: BTreeMap<i32, Resumed>,
 }
@@ -63,7 +65,13 @@ struct Resumed {
 }
 
 impl Reader {
-    pub fn new(inquiry: Arc<Inquiry>, origin: Origin, order: Option<Order>, memory_bytes: u64) -> Result<Self> {
+    pub fn new(
+        inquiry: Arc<Inquiry>,
+        origin: Origin,
+        order: Option<Order>,
+        rules: &Rules,
+        memory_bytes: u64,
+    ) -> Result<Self> {
         let fetch_bytes = (memory_bytes / FETCHES_IN_MEMORY).clamp(1 << 10, MAX_FETCH_BYTES).to_string();
         let consumer = inquiry.topic.consumer(&[
             ("queued.max.messages.kbytes", "8192"),
@@ -77,7 +85,9 @@ impl Reader {
             ("topic.metadata.refresh.interval.ms", "5000"),
             ("metadata.max.age.ms", "900000"),
         ])?;
-        let fetcher = Fetcher { consumer, inquiry, origin, order, origin_checked: None, resumed: BTreeMap::new() };
+        let reads_headers = rules.column_of(Metadata::Headers).is_some();
+        let fetcher =
+            Fetcher { consumer, inquiry, origin, order, reads_headers, origin_checked: None, resumed: BTreeMap::new() };
         OnThread::new("kafka-fetch", fetcher).map(Self)
     }
 
@@ -131,7 +141,9 @@ impl Fetcher {
                     return Err(if is_cut { other_log("a partition", &topic.name) } else { error.into() });
                 }
             };
+            let headers = self.reads_headers.then(|| headers_as_json(native::headers(&fetched)));
             let message = Message {
+                headers: headers.as_ref().map(String::as_bytes),
                 partition: fetched.partition(),
                 offset: fetched.offset(),
                 epoch: native::leader_epoch(&fetched),
@@ -167,7 +179,7 @@ impl Fetcher {
             stretch.next_offset = message.offset + 1;
             broker = Some(native::broker_of(&fetched));
             count += 1;
-            size_bytes += fetched.key_len() + fetched.payload_len();
+            size_bytes += fetched.key_len() + fetched.payload_len() + headers.map_or(0, |json| json.len());
         }
         for entry in self.consumer.position().map_err(failure)?.elements() {
             if let Offset::Offset(offset) = entry.offset() {

@@ -7,7 +7,7 @@
 //! In the end the stream goes back to where the job has ended, and publishes its tables with a position. A job leaves nothing
 //! that lasts before that. So after a failure at any step, the tables are as they were, and the unsettled ones are copied.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use node::PositionClaim;
 use pgwire_replication::Lsn;
 use repr::RelationId;
 use session::rewrite::Filling;
-use sql::{Catalog, Connector, Error, Result};
+use sql::{Catalog, Connector, Error, Result, SqlState};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -192,15 +192,18 @@ impl Jobs {
         let source = task.current(&catalog)?;
         let is_unsettled = |it: &&Followed| source.unsettled.contains_key(&it.relation.lineage);
         let copied = running.iter().filter(is_unsettled).filter(|it| !self.has(it.relation.lineage));
-        // One that waits for the upstream's open transactions must not hold up one that need not.
-        let (slow, quick): (Vec<_>, Vec<_>) = copied.cloned().partition(|it| it.shape.needs_slot());
-        for tables in [slow, quick].into_iter().filter(|tables| !tables.is_empty()) {
+        // One that waits for the upstream's open transactions, or for the right to read it, must not hold up one that need not.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for table in copied {
+            let group = (may_read(&findings.members, table), !table.shape.needs_slot());
+            groups.entry(group).or_default().push(table.clone());
+        }
+        for tables in groups.into_values() {
             for table in &tables {
                 let why = &source.unsettled[&table.relation.lineage].why;
                 tracing::info!(source = source.name, "{why}, so its table takes a new snapshot");
             }
-            let lineages = Vec::from_iter(tables.iter().map(|it| it.relation.lineage));
-            self.spawn(on, tables, Vec::new(), async move |helper| helper.copy(&lineages).await);
+            self.spawn(on, tables.clone(), Vec::new(), async move |helper| helper.copy(&tables).await);
         }
         migrated.retain(|refit| source.why_stopped(refit.table.relation.lineage).is_none());
         if !migrated.is_empty() {
@@ -288,6 +291,10 @@ impl Jobs {
     }
 }
 
+fn may_read(members: &review::Members, table: &Followed) -> bool {
+    members.get(&table.shape.oid) != Some(&false)
+}
+
 /// What the stream works with.
 #[derive(Clone, Copy)]
 pub struct Worker<'a> {
@@ -307,8 +314,9 @@ struct Helper {
 }
 
 impl Helper {
-    /// It goes on trying, and shows why it has to.
-    async fn copy(&self, tables: &[RelationId]) -> Result<Prepared> {
+    /// It goes on trying, and shows why it has to. It fails only if its tables are to be grouped anew.
+    async fn copy(&self, group: &[Followed]) -> Result<Prepared> {
+        let tables = &Vec::from_iter(group.iter().map(|it| it.relation.lineage));
         let [mut pause, max_pause] = RETRY_PAUSES;
         loop {
             let since = self.hold.renew();
@@ -327,6 +335,12 @@ impl Helper {
                 Ok(())
             };
             self.task.alter(show).await?;
+            if error.sqlstate == SqlState::INSUFFICIENT_PRIVILEGE {
+                let members = Upstream::connect(&self.server, &self.task.options).await?.members().await?;
+                if group.iter().any(|table| may_read(&members, table) != may_read(&members, &group[0])) {
+                    return Err(error);
+                }
+            }
             sleep(pause).await;
             pause = max_pause.min(2 * pause);
         }

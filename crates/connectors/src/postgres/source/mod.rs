@@ -26,6 +26,7 @@ mod snapshot;
 mod stream;
 mod tables;
 mod upstream;
+mod verify;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -45,6 +46,7 @@ use shape::Shape;
 pub(crate) use tables::note_stored_as_text;
 use tables::{EXPIRES_AT, Followed};
 use upstream::{NOT_READY, Upstream, slot_name};
+pub(crate) use verify::verify;
 
 /// The note that names the upstream's history.
 const HISTORY: &str = "history";

@@ -194,11 +194,7 @@ impl Copying<'_> {
             |shape: &Shape| ours.iter().any(|(_, refit)| refit.as_ref().is_some_and(|it| it.later.oid == shape.oid));
         let published =
             Vec::from_iter(self.published.iter().filter(|(it, _)| self.chosen.is_none() || is_ours(it)).cloned());
-        lock(&connections, &published).await?;
-        let is_as_good = |old: &Shape, new: &Shape| {
-            old.files == new.files && old.is_read_alike_in(new) && !matches!(old.drift(new), Drift::Lost(_))
-        };
-        check_unchanged(outside, &published, is_as_good).await?;
+        lock_unchanged(&connections, outside, &published).await?;
 
         claim.confirm().await?;
         task.alter(|catalog, source| self.prepare_tables(catalog, source)).await?;
@@ -219,13 +215,7 @@ impl Copying<'_> {
         let staged = task.node.stage(&ids, task.permission()).await?;
         try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
         let refusals = copy_pieces(connections, pieces, tables, &staged, counts).await?;
-        // No lock keeps a type from being altered, and values are printed by the catalog as it is, not as it was.
-        let prints_alike = |(old, new): (&Column, &Column)| {
-            let enums = old.enum_type.as_ref().zip(new.enum_type.as_ref());
-            old.version != new.version
-                || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
-        };
-        check_unchanged(outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
+        check_printed_alike(outside, &published).await?;
         let refused = refusals.into_iter().map(|(table, why)| (tables[table].shape.oid, why.message)).collect();
         Ok(Prepared { staged: Some(staged), refused, ..prepared })
     }
@@ -310,16 +300,37 @@ async fn share_present(connections: &[Upstream], outside: &Upstream, since: Lsn)
     Ok(Start { since, seen, until: outside.end_of_visible_commits().await? })
 }
 
+/// Either of those. A standby does not say which transactions its snapshots see.
+pub async fn share_since(server: &Server, connections: &[Upstream], outside: &Upstream, since: Lsn) -> Result<Start> {
+    match outside.is_standby().await? {
+        true => Ok(Start::at(share_snapshot(server, connections).await?.0)),
+        false => share_present(connections, outside, since).await,
+    }
+}
+
 async fn import(connections: &[Upstream], snapshot: &str) -> Result<()> {
     let begin = format!("{BEGIN}; SET TRANSACTION SNAPSHOT {}", quote_literal(snapshot));
     try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await.map(drop)
 }
 
 /// Keeps most DDL off the tables. One that has been rewritten, truncated or detached since the snapshot looks empty in it.
-async fn lock(connections: &[Upstream], published: &[Published]) -> Result<()> {
+pub async fn lock_unchanged(connections: &[Upstream], outside: &Upstream, published: &[Published]) -> Result<()> {
     let read_nothing = |(shape, _): &(Shape, _)| format!("{} LIMIT 0;", select(shape, None));
     let statements = String::from_iter(published.iter().map(read_nothing));
-    try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await.map(drop)
+    try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await?;
+    let is_as_good = |old: &Shape, new: &Shape| {
+        old.files == new.files && old.is_read_alike_in(new) && !matches!(old.drift(new), Drift::Lost(_))
+    };
+    check_unchanged(outside, published, is_as_good).await
+}
+
+/// No lock keeps a type from being altered, and values are printed by the catalog as it is, not as it was.
+pub async fn check_printed_alike(outside: &Upstream, published: &[Published]) -> Result<()> {
+    let prints_alike = |(old, new): (&Column, &Column)| {
+        let enums = old.enum_type.as_ref().zip(new.enum_type.as_ref());
+        old.version != new.version || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
+    };
+    check_unchanged(outside, published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await
 }
 
 /// Fails unless each table's shape in the snapshot `is_as_good` as the one that it has now.

@@ -145,7 +145,7 @@ impl Followed {
         let (ours, theirs) = (&self.relation, &self.shape);
         let message = format!("table \"{}\" no longer follows {}.{}: {why}", ours.name, theirs.schema, theirs.name);
         let hint = format!(
-            "Once that is mended, ALTER SOURCE {} ADD TABLE {} copies it again. Or DROP TABLE {}.",
+            "Once that is mended, ALTER SOURCE {} ADD TABLE {} copies it again. Or, once it is out of the publication, DROP TABLE {}.",
             QualifiedName::new("", &source.name).sql(),
             QualifiedName::new(&theirs.schema, &theirs.name).sql(),
             ours.qualified.sql()

@@ -14,11 +14,11 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use futures::TryStreamExt;
 use lz4_flex::frame::FrameEncoder;
 use node::{Node, Position, PositionWriter, Start, Time};
-use sql::{DIFF, Error, Result, Role, Scan, System};
+use sql::{Connector, DIFF, Error, Result, Role, Scan, System};
 
 use super::{EXTENT_NUMBER, Extent, Feed, Outbox, Piece, gone};
 use crate::options::Options;
-use crate::sink::{Columns, NOT_UNIQUE, OWED, checked_key};
+use crate::sink::{Columns, NOT_UNIQUE, OWED, checked_key, skips_snapshot};
 use crate::statements::position_name;
 
 const REVIEW_SPACING: Duration = Duration::from_millis(500);
@@ -87,9 +87,12 @@ fn is_behind(node: &Node, sink: u64) -> bool {
 
 /// Whether a sink at `position` may yet have to deliver its relation as that was at the sink's creation.
 fn needs_first_snapshot(node: &Node, sink: u64, position: Time) -> bool {
-    node.known_catalog()
+    let catalog = node.known_catalog();
+    let skips_it =
+        |sink: &Connector| Options::readable(&sink.options, &catalog).and_then(|it| skips_snapshot(&it)) == Ok(true);
+    catalog
         .connector_by_id(sink)
-        .is_some_and(|it| it.system == System::Kafka && it.created == Some(position))
+        .is_some_and(|it| it.system == System::Kafka && it.created == Some(position) && !skips_it(it))
 }
 
 /// It asks every node.

@@ -247,6 +247,11 @@ impl Ownership {
         )
     }
 
+    /// Keeps the sink's writer at its time until the transaction ends.
+    pub fn lock(&self) -> String {
+        format!("SELECT FROM {} WHERE destination = {} FOR UPDATE", self.progress, self.destination)
+    }
+
     /// Needs the rights that [`Self::take`] needs, and changes nothing.
     pub fn trial(&self) -> String {
         let progress = &self.progress;

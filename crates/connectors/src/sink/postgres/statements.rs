@@ -42,6 +42,7 @@ pub struct Statements {
     /// The table's other columns, but for the generated ones.
     others: Vec<String>,
     key: Vec<usize>,
+    can_group_key: bool,
     /// Of a row of the table, and of one of the changes.
     hashes: [String; 2],
 }
@@ -67,6 +68,10 @@ impl Statements {
             columns: columns.schema.fields().iter().map(|field| escape_identifier(field.name())).collect(),
             others: others.map(|column| escape_identifier(&column.name)).collect(),
             key: key.to_vec(),
+            can_group_key: target
+                .columns
+                .iter()
+                .all(|it| it.can_be_grouped() || key.iter().all(|&at| *columns.schema.field(at).name() != it.name)),
         }
     }
 
@@ -101,9 +106,29 @@ impl Statements {
 
     /// Gives a row if two updates have keys that are spelled apart here, and are equal there.
     pub fn find_rival_updates(&self) -> String {
-        let key = Vec::from_iter(self.key.iter().map(|index| format!("c{index}"))).join(", ");
-        let kind = Kind::AfterUpdate as u8;
-        format!("SELECT FROM pg_temp.deltrie_changes WHERE kind = {kind} GROUP BY {key} HAVING count(*) > 1 LIMIT 1")
+        let key = |row: &str| Vec::from_iter(self.key.iter().map(|index| format!("{row}.c{index}"))).join(", ");
+        let ([a, b], changes, kind) = (["a", "b"].map(key), "pg_temp.deltrie_changes", Kind::AfterUpdate as u8);
+        if self.can_group_key {
+            return format!("SELECT FROM {changes} a WHERE kind = {kind} GROUP BY {a} HAVING count(*) > 1 LIMIT 1");
+        }
+        // It tries all pairs, as the updates of such a key do too.
+        format!(
+            "SELECT FROM {changes} a JOIN {changes} b ON a.ctid < b.ctid AND (ROW({a}) = ROW({b}) OR ROW({a})::text = ROW({b})::text)
+                WHERE a.kind = {kind} AND b.kind = {kind} LIMIT 1"
+        )
+    }
+
+    /// For a temporary table that has counts in place of kinds. Gives the texts of each row that it has more or less often than the
+    /// table does, and by how much.
+    pub fn differences(&self) -> String {
+        let names = self.each(|index, _| format!("c{index}"));
+        format!(
+            "SELECT {names}, sum(kind)::int8 FROM (SELECT kind, {} FROM pg_temp.deltrie_changes UNION ALL SELECT -1, {} FROM {}) t
+                GROUP BY {names} HAVING sum(kind) <> 0",
+            self.each(|index, _| format!("c{index}::text COLLATE \"C\" AS c{index}")),
+            self.each(|_, column| format!("{column}::text COLLATE \"C\"")),
+            self.table
+        )
     }
 
     pub fn copy_rows(&self) -> String {

@@ -136,6 +136,11 @@ impl Target {
 }
 
 impl Column {
+    /// These have `=`, but no order and no hash.
+    pub fn can_be_grouped(&self) -> bool {
+        !["box", "circle", "line", "lseg", "path"].contains(&&*self.type_name)
+    }
+
     /// One of its values, in a form that the usual changes to a wider type leave alone.
     pub fn widest(&self, value: &str) -> String {
         match self.base.as_ref().filter(|_| !self.is_array) {

@@ -35,8 +35,13 @@ pub(super) fn objection(
     (is_any_full(measured) || !fits(|node| node.memory) || !fits(|node| node.disk)).then_some(Remedy::KeptForSpace)
 }
 
+/// Whether the shards of the members in `leaving` would fit in the memory of the others that have them whole.
+pub fn has_memory_without(topology: &Topology, leaving: &BTreeSet<NodeId>, measured: &[Option<Measurements>]) -> bool {
+    fits_on_new_owners(topology, leaving, &Vec::from_iter(measured.iter().map(|node| node.map(|it| it.memory))))
+}
+
 /// Whether some member holds writes back for want of space.
-pub(super) fn is_any_full(measured: &[Option<Measurements>]) -> bool {
+pub fn is_any_full(measured: &[Option<Measurements>]) -> bool {
     let mut spaces = measured.iter().flatten().flat_map(|node| [node.memory, node.disk]);
     spaces.any(|space| space.used_bytes > 0 && space.spare_bytes == 0)
 }

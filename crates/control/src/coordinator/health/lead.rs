@@ -13,7 +13,7 @@ use super::members::{self, Candidate, is_complete};
 use super::{Aim, Health, Roster, Situation, stragglers};
 use crate::clock::{DATA_WAIT, OVERDUE_TICK, UNFINISHED};
 use crate::membership::MAX_FULL_SURVEY;
-use crate::message::Status;
+use crate::message::{Findings, Status};
 use crate::{Member, Topology};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -99,7 +99,11 @@ fn successor<'a>(roster: &Roster, situation: &Situation<'a>, links: &Links, aim:
     let can_use = |voter: &Address, node| {
         let is_within_reach = present.contains_key(node)
             || present.get(voter).is_none_or(|it| voter != me && it.reached.contains_key(node));
-        findings(node).is_some_and(|it| !it.has_hung_disk) && is_within_reach && !links.is_cut(voter, node)
+        // Of a node that is beyond hearsay, it is enough that a voter which has tried them all does not miss it.
+        let has_found = |it: &&Findings| it.missed.contains(me) && !it.missed.contains(node);
+        let is_vouched_for =
+            topology.members.len() <= MAX_FULL_SURVEY && links.hearsay.get(voter).is_some_and(has_found);
+        findings(node).map_or(is_vouched_for, |it| !it.has_hung_disk) && is_within_reach && !links.is_cut(voter, node)
     };
     let can_lead =
         |voter| can_use(voter, voter) && 2 * voters.iter().filter(|it| can_use(voter, it)).count() > voters.len();

@@ -10,11 +10,13 @@
 //! | Module | Says |
 //! | --- | --- |
 //! | `stragglers`, `headroom` | who is slow, and whether the rest have room to do without them |
+//! | `haste` | who may be taken for dead in half the time |
 //! | `links` | which nodes can't reach each other |
 //! | `members`, `connected` | the best set of nodes that all do |
 //! | `lead` | whether another voter could find a better one |
 
 mod connected;
+mod haste;
 mod headroom;
 mod lead;
 mod links;
@@ -26,10 +28,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
+pub(super) use haste::{give_up_early, is_dispensable};
+pub(super) use headroom::{has_memory_without, is_any_full};
 pub(crate) use lead::Turns;
 pub(super) use lead::{Lead, sought};
 pub(super) use members::{has_in_sync_replica, holders, includes, is_complete, sorted};
 pub(super) use roster::{Health, Offence, Roster};
+pub(super) use stragglers::{NODES_FOR_ONE_SHED, OUTLIER_FACTOR, median};
 
 use super::stall::Stall;
 use crate::ledger::Ledger;
@@ -47,6 +52,7 @@ pub(super) struct Situation<'a> {
     /// Processes that are wanted only if the cluster can't do without them, however well they are.
     pub unwanted: BTreeSet<Incarnation>,
     pub are_ticks_late: bool,
+    pub is_overloaded: bool,
     /// For how long the oldest tick has waited for votes.
     pub tick_age: Duration,
     /// For how long nothing has committed, within this term.

@@ -15,13 +15,13 @@ use exchange::Address;
 use super::links::Breaks;
 use super::{headroom, stragglers};
 use crate::clock::{
-    Every, GOOD_STANDING, HEARTBEAT, MIN_SILENCE, SILENCE, SLOW, UNFINISHED, WINDOW, beats, min_silence_of_dead,
+    BEAT, Every, GOOD_STANDING, HEARTBEAT, MIN_SILENCE, SILENCE, SLOW, UNFINISHED, WINDOW, beats, min_silence_of_dead,
     time_limit,
 };
 use crate::coordinator::Action;
 use crate::message::Status;
 use crate::topology::machines;
-use crate::{Backoff, Delay, Measurements, Member, Shed, Topology};
+use crate::{Backoff, Delay, Measurements, Member, NodeId, Shed, Topology, tree};
 
 /// A ban is a multiple of this, by its offence.
 const BANS: Backoff = Backoff { min: MIN_SILENCE, max: MIN_SILENCE.saturating_mul(64), forgiveness: GOOD_STANDING };
@@ -71,6 +71,10 @@ struct Contact {
     answer_asked: Duration,
     unanswered_since: Option<Duration>,
     refused: bool,
+    /// Whether it is taken for dead ahead of time, until it answers.
+    is_given_up: bool,
+    /// When it last answered after that, or nearly.
+    late_at: Option<Duration>,
     /// How long it had been silent before it was first probed.
     head_start: Duration,
     probe_again: Every,
@@ -171,12 +175,20 @@ impl Roster {
         }
     }
 
-    /// Probes a node that has not been heard for [`SILENCE`].
-    pub fn probe_silent(&mut self, now: Duration, address: &Address, out: &mut Vec<Action>) {
-        self.probe(now, address, out);
-        let Some(contact) = self.contacts.get_mut(address) else { return };
-        let probed_for = now - contact.unanswered_since.unwrap_or(now);
-        contact.head_start = contact.head_start.max(SILENCE.saturating_sub(probed_for));
+    /// Probes a member that has not been heard for [`SILENCE`], and its children, since a dead relay can't say that they are
+    /// silent. Nor can one of those that has yet to answer.
+    pub fn probe_silent(&mut self, now: Duration, topology: &Topology, node: NodeId, out: &mut Vec<Action>) {
+        let mut suspects = vec![(node, true)];
+        while let Some((node, is_silent)) = suspects.pop() {
+            let address = &topology.member(node).address;
+            self.probe(now, address, out);
+            let Some(contact) = self.contacts.get_mut(address) else { continue };
+            let probed_for = now - contact.unanswered_since.unwrap_or(now);
+            contact.head_start = contact.head_start.max(SILENCE.saturating_sub(probed_for));
+            if is_silent || probed_for >= BEAT {
+                suspects.extend(tree::children(topology, Some(node)).map(|child| (child, false)));
+            }
+        }
     }
 
     pub fn answered(&mut self, now: Duration, asked: Duration, status: Status) {
@@ -187,8 +199,9 @@ impl Roster {
         let known = contact.answer.as_ref().map(|(_, last)| &last.member).or(contact.member.as_ref());
         if let Some(since) = contact.unanswered_since.filter(|_| known == Some(&status.member)) {
             self.lateness.observe(now, now - since);
+            contact.late_at = (contact.is_given_up || now - since >= SLOW).then_some(now).or(contact.late_at);
         }
-        (contact.answer_asked, contact.head_start) = (asked, Duration::ZERO);
+        (contact.answer_asked, contact.head_start, contact.is_given_up) = (asked, Duration::ZERO, false);
         if contact.answer.as_ref().is_none_or(|(_, last)| last.member != status.member) {
             self.last_arrival = now;
         }
@@ -275,6 +288,22 @@ impl Roster {
 
     pub fn health(&self, now: Duration, address: &Address) -> Health {
         self.contacts.get(address).map_or(Health::Dead, |contact| contact.health(now, self.silence_of_dead(now)))
+    }
+
+    /// Whether a node would be dead, had it only half of [`MIN_SILENCE`].
+    pub fn is_overdue(&self, now: Duration, address: &Address) -> bool {
+        let limit = self.silence_of_dead(now) - MIN_SILENCE / 2;
+        self.contacts.get(address).is_some_and(|contact| contact.health(now, limit) == Health::Dead)
+    }
+
+    pub fn give_up(&mut self, address: &Address) {
+        self.contacts.entry(address.clone()).or_default().is_given_up = true;
+    }
+
+    /// Whether no node has just been late, and this one not for a long time. So one that stalls is wrongly evicted only once.
+    pub fn has_been_prompt(&self, now: Duration, address: &Address) -> bool {
+        let late_at = self.contacts.get(address).and_then(|contact| contact.late_at);
+        self.lateness.get(now) < SLOW && late_at.is_none_or(|at| now >= at + PROBATION.forgiveness)
     }
 
     /// A node's last answer.
@@ -402,7 +431,8 @@ impl Contact {
     fn health(&self, now: Duration, silence_of_dead: Duration) -> Health {
         match self.unanswered_since {
             None => Health::Alive,
-            Some(since) if self.refused || now + self.head_start >= since + silence_of_dead => Health::Dead,
+            Some(_) if self.refused || self.is_given_up => Health::Dead,
+            Some(since) if now + self.head_start >= since + silence_of_dead => Health::Dead,
             Some(_) => Health::Doubtful,
         }
     }

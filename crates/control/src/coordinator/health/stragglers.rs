@@ -1,9 +1,9 @@
 //! Says which members hold ticks up though they finish them, and which of those should be shed.
 //!
 //! One rule covers pauses, disks and links: a node goes once it has cost the ticks as much time as a dead machine would
-//! have. It must stand out from the median member both in that time and in its present figure, so nodes that are equally
-//! slow all stay, as does the last to come out of a stall that they shared. A lack of cores is only reported, since
-//! every machine has its turn at that, and the heirs of one that left would have more to do.
+//! have, which is longer under `overload`. It must stand out from the median member both in that time and in its present figure,
+//! so nodes that are equally slow all stay, as does the last to come out of a stall that they shared. A lack of cores is left
+//! to `relief`, since every machine has its turn at that, and one that left would cost copies.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,17 +13,17 @@ use crate::clock::{SLOW, SLOW_ROUND_TRIP, UNFINISHED};
 use crate::{Delay, Delays, Measurements, NodeId, Remedy, Replica, Shed, Slowness, Straggler, Topology};
 
 /// Well beyond the differences between busy machines of one kind.
-const OUTLIER_FACTOR: u32 = 3;
+pub const OUTLIER_FACTOR: u32 = 3;
 /// Beyond the median member's. Nodes that share cores see the same figure, however busy those are.
 const MIN_CORES_TAKEN_PERCENT: u32 = 40;
 /// A node that is left a tenth of its cores is as good as stopped.
 const STARVED_PERCENT: u32 = 90;
 /// At most one node in this many is shed. More would cost the others more than they gain.
-const NODES_FOR_ONE_SHED: usize = 4;
+pub const NODES_FOR_ONE_SHED: usize = 4;
 const MAX_REPORTED: usize = 16;
 
 /// The lower median of each figure that says how fast a node is. Among a few of the `members` it would mean nothing.
-pub(super) fn median(members: &[Option<Measurements>]) -> Option<Measurements> {
+pub fn median(members: &[Option<Measurements>]) -> Option<Measurements> {
     let of = |figure: fn(&Measurements) -> u32| {
         let mut figures = Vec::from_iter(members.iter().flatten().map(figure));
         let middle = (2 * figures.len() > members.len()).then(|| (figures.len() - 1) / 2)?;
@@ -98,14 +98,19 @@ fn is_copying(topology: &Topology, node: NodeId) -> bool {
 
 /// The members to shed, and all that hold ticks up, the worst first.
 pub(super) fn judge(roster: &Roster, situation: &Situation) -> (Vec<Shed>, Vec<Straggler>) {
-    let Situation { now, topology, are_ticks_late, tick_age, .. } = *situation;
-    let (measured, patience) = (roster.measured_members(now, topology), roster.silence_of_dead(now));
+    let Situation { now, topology, are_ticks_late, is_overloaded, tick_age, .. } = *situation;
+    let measured = roster.measured_members(now, topology);
+    let patience = roster.silence_of_dead(now).max(if is_overloaded { UNFINISHED } else { Duration::ZERO });
     let Some(median) = median(&measured) else { return Default::default() };
     let has_failed = |slowness: Slowness, cost: Duration, own: &Measurements| {
         matches!(slowness, Slowness::SlowDisk { .. }) && own.has_failing_disk() && cost >= UNFINISHED
     };
-    let diagnose = |(node, own): (_, &Option<Measurements>)| {
+    let light = topology.light_members();
+    let diagnose = |(node, own): (NodeId, &Option<Measurements>)| {
         let own = own.as_ref()?;
+        // One that has been relieved may use under a tenth of its cores, and yet have all that it needs.
+        let is_served = own.cores_idle_percent > 1 && light.contains(&node);
+        let tick_age = if is_served { Duration::ZERO } else { tick_age };
         let with_cost = symptoms(own, &median).map(|slowness| (slowness, cost(slowness, own, &median, tick_age)));
         let (slowness, cost) = with_cost.min_by_key(|(_, cost)| std::cmp::Reverse(*cost))?;
         let (lacks_cores, has_failed) =

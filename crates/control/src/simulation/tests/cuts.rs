@@ -102,6 +102,22 @@ fn cut_at_random_but(world: &mut World, spared: Option<HostId>, hung: Option<Hos
     })
 }
 
+/// A known issue: see journal 1043.
+#[test]
+#[should_panic = "did not go on"]
+fn the_lead_comes_to_a_voter_that_is_beyond_one_with_no_majority() {
+    let links = [[0, 2], [0, 4], [2, 4], [0, 6], [5, 6], [1, 5], [3, 5]];
+    for seed in 0..40 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(7) }, None);
+        world.log.voters = Vec::from_iter(0..7);
+        world.await_repair(ms(30_000)).unwrap();
+        (world.filling_needs_ticks, world.finds_in_sync_replicas) = (true, true);
+        world.cut(|from, to| !links.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+        world.run_for(ms(1_000)).unwrap();
+        assert!(commits_within(&mut world, 20), "seed {seed} did not go on");
+    }
+}
+
 #[test]
 fn whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found() {
     for seed in 0..200 {
@@ -331,11 +347,17 @@ fn with_service_due(seed: u64, bug: Option<Bug>) -> Option<World> {
     Some(world)
 }
 
-/// A known issue: see journal 941.
 #[test]
-#[should_panic = "did not go on"]
-fn even_the_rarest_cuts_leave_the_lead_a_way_to_nodes_with_every_shard() {
-    for (seed, mut world) in (1_500..40_000).filter_map(|seed| Some((seed, with_service_due(seed, None)?))) {
+fn the_lead_finds_nodes_with_every_shard_that_are_three_links_away() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Shape { fan_out: 16, ..shape(5) }, None);
+        world.await_repair(ms(30_000)).unwrap();
+        // The leader reaches one voter, which reaches the other, and only that one reaches nodes 3 and 4.
+        let leader = world.log.leader.unwrap();
+        let [near, far] = [1, 2].map(|step| (leader + step) % 3);
+        let links = [[leader, near], [near, far], [far, 3], [far, 4], [3, 4]];
+        world.cut(|from, to| !links.contains(&[from, to]) && !links.contains(&[to, from]), FOR_EVER);
+        world.run_for(ms(1_000)).unwrap();
         assert!(commits_within(&mut world, 20), "seed {seed} did not go on");
     }
 }
@@ -344,8 +366,7 @@ fn even_the_rarest_cuts_leave_the_lead_a_way_to_nodes_with_every_shard() {
 fn whatever_links_are_cut_the_lead_soon_comes_to_a_voter_that_reaches_nodes_with_every_shard() {
     assert_holds_unless(Bug::NoHearsay, |bug| {
         // The mistake shows in about one seed of 800, and the search ends there.
-        let seeds = 0..if bug.is_some() { 10_000 } else { 1_500 };
-        for (seed, mut world) in seeds.filter_map(|seed| Some((seed, with_service_due(seed, bug)?))) {
+        for (seed, mut world) in (0..10_000).filter_map(|seed| Some((seed, with_service_due(seed, bug)?))) {
             if !commits_within(&mut world, 20) {
                 return Err(format!("{}\nseed {seed} did not go on", world.story.join("\n")));
             }

@@ -87,6 +87,7 @@ pub async fn run(
         relations,
         users,
         connectors: None,
+        event_times: None,
         producers,
         pieces,
         cluster: None,

@@ -37,7 +37,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
     let ancestors = ancestors(&manifest).map(|name| (name, 1)).collect();
     let original = json!({ "cluster": manifest.cluster, "parity": manifest.parity });
-    let Manifest { time, version, relations, mut users, connectors, mut producers, pieces, .. } = manifest;
+    let Manifest { time, version, relations, mut users, connectors, event_times, mut producers, pieces, .. } = manifest;
 
     let cluster = remote.cluster().await?;
     let mut client = cluster.client(0);
@@ -56,7 +56,15 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let source = Source::Backup(Tables::new(location, &relations, pieces));
     let restored = restore(
         &cluster,
-        Contents { relations: definitions, version, numbers: producers, keeps_producers: false, identity, source },
+        Contents {
+            relations: definitions,
+            version,
+            numbers: producers,
+            event_times,
+            keeps_producers: false,
+            identity,
+            source,
+        },
     )
     .await?;
     // A run that follows a finished one must not bring back what has been revoked or dropped since.

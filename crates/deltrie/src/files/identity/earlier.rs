@@ -51,7 +51,7 @@ impl<'a> Earlier<'a> {
         last_emptied: Option<u64>,
     ) -> Result<Self> {
         let (time, prefix) = (current_time(&mut client).await?, table.load_name(""));
-        let unclaimed = match client.dump_producers(time).await {
+        let unclaimed = match client.dump_producers(time, false).await {
             Err(error) if is_held_back(&error) => None,
             producers => {
                 let producers = producers?;

@@ -20,7 +20,7 @@ pub async fn run(
     label: &str,
     keeps_producers: bool,
 ) -> Result<()> {
-    let Manifest { relations, time, version, checksums, producers, lacks, .. } = manifest(dir)?;
+    let Manifest { relations, time, version, checksums, producers, event_times, lacks, .. } = manifest(dir)?;
     super::require_version(version, own_version)?;
     for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
         let path = dir.join(file);
@@ -54,7 +54,7 @@ pub async fn run(
     let numbers = producers.unwrap_or_default();
     let restored = restore(
         cluster,
-        Contents { relations, version, numbers, keeps_producers, identity, source: Source::Dump(dir) },
+        Contents { relations, version, numbers, event_times, keeps_producers, identity, source: Source::Dump(dir) },
     )
     .await?;
     restored.finish(&mut cluster.client(0)).await?;

@@ -188,7 +188,12 @@ pub fn does_something_else(definition: &Definition) -> bool {
     match &definition.noun {
         Some(noun) => statement.tag != format!("CREATE {}", noun.to_uppercase()),
         None => {
-            created_name(statement).is_none_or(|name| name.to_string() != definition.name)
+            // A function's name ends with its parameters' types.
+            let own = |name: String| {
+                definition.name == name
+                    || statement.tag == "CREATE FUNCTION" && definition.name.starts_with(&(name + "("))
+            };
+            created_name(statement).is_none_or(|name| !own(name.to_string()))
                 || definition.is_table != (statement.tag == "CREATE TABLE")
         }
     }

@@ -41,7 +41,7 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                     Kind::Table | Kind::UpsertTable => KINDS[0],
                     Kind::View => KINDS[1],
                     Kind::MaterializedView => KINDS[2],
-                    Kind::Index { .. } => continue,
+                    Kind::Index { .. } | Kind::Function => continue,
                 };
                 rows.append(
                     CATALOG,

@@ -75,7 +75,7 @@ impl Churn {
         let chain = self.store.chain(range);
         OwnedShard {
             range,
-            size: ShardSize { base_bytes, increment_bytes: self.unsaved_bytes },
+            size: ShardSize { base_bytes, live_bytes: base_bytes, increment_bytes: self.unsaved_bytes },
             chain_bytes: chain.iter().map(|snapshot| snapshot.size_bytes()).sum(),
             chain_length: chain.len(),
             is_saved: !chain.is_empty(),
@@ -125,7 +125,7 @@ fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shr
 #[test]
 fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_or_what_fits_on_a_disk_that_is_nearly_full() {
     let bases = |chain_bytes, chain_length, disks| {
-        let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
+        let size = ShardSize { base_bytes: 10 * MIB, live_bytes: 10 * MIB, increment_bytes: 0 };
         let shard = |range| OwnedShard { range, size, chain_bytes, chain_length, is_saved: true, has_changed: true };
         choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), disks).len()
     };
@@ -139,7 +139,7 @@ fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_or_what_fits_on_a_disk_tha
 
 #[test]
 fn a_little_waste_calls_for_a_base_only_while_deletes_wait_for_room() {
-    let size = ShardSize { base_bytes: 100 * MIB, increment_bytes: 0 };
+    let size = ShardSize { base_bytes: 100 * MIB, live_bytes: 100 * MIB, increment_bytes: 0 };
     let shards = [OwnedShard {
         range: HashRange::ALL,
         size,
@@ -172,7 +172,7 @@ fn a_disk_on_which_only_tiny_deletes_fit_is_full() {
 #[test]
 fn a_small_worker_asks_for_a_checkpoint_before_half_of_it_has_changed() {
     let is_due = |changed_percent, seconds| {
-        let size = ShardSize { base_bytes: MIB, increment_bytes: MIB / 100 * changed_percent };
+        let size = ShardSize { base_bytes: MIB, live_bytes: MIB, increment_bytes: MIB / 100 * changed_percent };
         let range = HashRange::ALL;
         let shard = OwnedShard { range, size, chain_bytes: MIB, chain_length: 1, is_saved: true, has_changed: true };
         worker_is_due(&[shard], Duration::from_secs(seconds), Disks::Ample)
@@ -182,7 +182,7 @@ fn a_small_worker_asks_for_a_checkpoint_before_half_of_it_has_changed() {
 
 #[test]
 fn a_large_deletion_calls_for_one_checkpoint_at_once() {
-    let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
+    let size = ShardSize { base_bytes: 10 * MIB, live_bytes: 10 * MIB, increment_bytes: 0 };
     let shard = OwnedShard {
         range: HashRange::ALL,
         size,
@@ -192,4 +192,23 @@ fn a_large_deletion_calls_for_one_checkpoint_at_once() {
         has_changed: false,
     };
     assert_eq!([100 * MIB, 10 * MIB].map(|saved_live_bytes| has_shrunk(&[shard], saved_live_bytes)), [true, false]);
+}
+
+#[test]
+fn a_checkpoint_is_saved_before_half_of_the_live_rows_have_changed_whatever_history_readers_hold() {
+    for base_mib in [100, 200] {
+        let shard = |unsaved_mib| OwnedShard {
+            range: HashRange::ALL,
+            size: ShardSize { base_bytes: base_mib * MIB, live_bytes: 100 * MIB, increment_bytes: unsaved_mib * MIB },
+            chain_bytes: base_mib * MIB,
+            chain_length: 1,
+            is_saved: true,
+            has_changed: true,
+        };
+        let due_mib = (1..).find(|mib| worker_is_due(&[shard(*mib)], Duration::from_secs(1), Disks::Ample)).unwrap();
+        for unsaved_mib in 1..=due_mib {
+            assert!(unsaved_mib as f64 * (1.0 + max_stretches(&[shard(unsaved_mib)])) < 40.0, "{unsaved_mib} MiB");
+        }
+        assert!(max_stretches(&[shard(5)]) > 4.0);
+    }
 }

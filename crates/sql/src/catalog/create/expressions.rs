@@ -10,6 +10,7 @@ use repr::SqlType;
 use super::{positions, schema};
 use crate::bind::{Binder, Names, refuse};
 use crate::catalog::check::Check;
+use crate::catalog::event_time::{WATERMARK, Watermark};
 use crate::catalog::expiry::Expiry;
 use crate::catalog::{ColumnId, ConstraintKind, Rule, Table, TableColumn};
 use crate::kernel::Kernel;
@@ -27,6 +28,7 @@ pub enum Part {
     Generated(ColumnId),
     Check(String),
     Expiry(String),
+    Watermark,
 }
 
 impl Catalog {
@@ -90,6 +92,10 @@ impl Catalog {
             let columns = table.schema.fields().iter().map(|field| (field.name().clone(), SqlType::of_field(field)));
             table.expiry = Some(Expiry::bind(binder, sql, columns.collect())?);
             note(binder, Part::Expiry(sql.to_owned()));
+        }
+        if let Some(sql) = form.option(WATERMARK) {
+            table.watermark = Some(Watermark::bind(binder, table, form, sql)?);
+            note(binder, Part::Watermark);
         }
         table.outdated_parts = outdated;
         // What is not enforced or computed must keep its names too.

@@ -11,7 +11,7 @@ use crate::budget::Planning;
 use crate::catalog::{ColumnId, Definition, Input, labels};
 use crate::scalar::Column;
 use crate::statement::{Calls, parse_view, printable, query_in, span_of, spliced};
-use crate::{Catalog, DIFF, PUBLIC, Relation, Result, WrittenName, quote_literal, spelled};
+use crate::{Catalog, DIFF, EXTENSION_TYPES, Kind, PUBLIC, Relation, Result, WrittenName, quote_literal, spelled};
 
 impl Catalog {
     /// The query of a view, which gives its columns their names.
@@ -26,22 +26,27 @@ impl Catalog {
         let parse_query = |sql: &str| parse_view(&format!("CREATE VIEW v AS {sql}")).map(|view| view.query);
         let parsed = parse_query(&query).ok()?;
         let laid_out = format!("{:#}", printable(&parsed));
-        Some(if parse_query(&laid_out).is_ok_and(|again| again == parsed) { laid_out } else { query })
+        let query = if parse_query(&laid_out).is_ok_and(|again| again == parsed) { laid_out } else { query };
+        Some(if view.emission.is_some() { query + "\nEMIT ON WINDOW CLOSE" } else { query })
     }
 
-    pub(super) fn view_statement(&self, definition: &Definition, spelling: Spelling) -> Result<String> {
+    pub(in crate::catalog) fn view_statement(&self, definition: &Definition, spelling: Spelling) -> Result<String> {
         let statement = parse_view(&definition.sql)?;
         let mut edits = Vec::new();
-        if !is_on_default_path(&WrittenName::of(&statement.name)?, &definition.name) {
-            edits.push((span_of(&statement.name), definition.name.sql()));
+        let name =
+            if definition.kind == Kind::Function { definition.name.without_types() } else { definition.name.clone() };
+        if !is_on_default_path(&WrittenName::of(&statement.name)?, &name) {
+            edits.push((span_of(&statement.name), name.sql()));
         }
         let is_as_written = |input: &Input| match (self.by_id(input.id), self.object(input.id)) {
             (Some(it), _) => spelling.allows(&input.written, &it.qualified) && input.columns == it.columns(),
             (_, object) => object.is_none_or(|it| spelling.allows(&input.written, &it.name)),
         };
-        let calls = Calls::of(&definition.sql);
+        let (calls, lower) = (Calls::of(&definition.sql), definition.sql.to_ascii_lowercase());
         let may_differ = !definition.inputs.iter().all(is_as_written)
+            || definition.inputs.iter().any(|input| self.is_overloaded(input.id))
             || self.hidden_types().next().is_some()
+            || matches!(spelling, Spelling::InFull) && EXTENSION_TYPES.iter().any(|name| lower.contains(name))
             || calls.has_long_name();
         // One that is set aside may be so because binding it has crashed nodes.
         if let Some(view) = self.by_id(definition.id).filter(|_| may_differ) {
@@ -57,6 +62,13 @@ impl Catalog {
             edits.extend(self.edits_of_objects(&calls, &names, spelling));
             for Mention { site, input } in &names.mentions {
                 let Some(relation) = self.by_id(input.id) else { continue };
+                // A function that was created later may fit the arguments better.
+                if let Site::Function(name, types) = site
+                    && self.is_overloaded(input.id)
+                {
+                    let types = types.iter().map(|to| to.as_ref().map(|to| self.type_in_full(to)));
+                    edits.extend(calls.casts(*name, &Vec::from_iter(types)));
+                }
                 let is_wrapped = !sees_the_same && input.columns != relation.columns();
                 let new_alias = if let Site::From { name, .. } = site { aliases.get(name) } else { None };
                 edits.extend(Read { input, relation, is_wrapped, new_alias, spelling }.edits(site, &calls, &names));
@@ -104,6 +116,9 @@ impl Read<'_> {
         if !is_wrapped && new_alias.is_none() && spelling.allows(written, &relation.qualified) {
             return Vec::new();
         }
+        if let Site::Function(span, _) = site {
+            return vec![(*span, spelling.of(&relation.qualified.without_types()))];
+        }
         let own = &relation.qualified.name;
         let spelling = if names.queries.contains(own) { Spelling::InFull } else { spelling };
         let name = spelling.of(&relation.qualified);
@@ -136,7 +151,7 @@ impl Read<'_> {
                     None,
                 ]
             }
-            Site::Type(_) | Site::Quoted(_) | Site::Computed(_) | Site::Domain => [None, None],
+            Site::Type(_) | Site::Quoted(_) | Site::Computed(_) | Site::Domain | Site::Function(..) => [None, None],
         };
         edits.into_iter().flatten().collect()
     }

@@ -7,7 +7,8 @@ use sqlparser::tokenizer::Token;
 use super::{Command, IfExists};
 use crate::bind::refuse;
 use crate::catalog::{
-    Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, is_storage_parameter,
+    Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, WATERMARK, bad_watermark,
+    is_storage_parameter, watermark_parts,
 };
 use crate::statement::Cursor;
 use crate::types::serial_type;
@@ -64,7 +65,11 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
     }
     cursor.eat("without oids");
     if cursor.eat("with") {
-        table.options = options(cursor)?;
+        table.options.extend(options(cursor)?);
+    }
+    if let Some((_, sql)) = table.options.iter().find(|(name, _)| name == WATERMARK) {
+        let (time, _) = watermark_parts(sql)?;
+        table.columns.iter_mut().for_each(|column| column.not_null |= column.name == time);
     }
     cursor.eat("on commit preserve rows");
     refuse(&[(cursor.is_at("on commit"), "ON COMMIT")])?;
@@ -134,12 +139,26 @@ pub fn is_at_constraint(cursor: &Cursor) -> bool {
 /// Adds a column or a constraint to `table`.
 pub fn element(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
     refuse(&[(cursor.is_at("like"), "a table that is LIKE another")])?;
-    if !is_at_constraint(cursor) {
+    if cursor.eat("watermark for") {
+        return watermark(cursor, table);
+    } else if !is_at_constraint(cursor) {
         return column(cursor, table);
     }
     let name = if cursor.eat("constraint") { cursor.word()? } else { String::new() };
     let constraint = constraint(cursor, name, None, table)?.ok_or_else(|| cursor.expected("a constraint"))?;
     table.constraints.push(constraint);
+    Ok(())
+}
+
+/// What follows `WATERMARK FOR`. A table keeps it as an option.
+fn watermark(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
+    let column = cursor.word()?;
+    cursor.expect("as")?;
+    let sql = cursor.expression()?;
+    if watermark_parts(&sql)?.0 != column {
+        return Err(bad_watermark());
+    }
+    table.options.push((WATERMARK.to_owned(), sql));
     Ok(())
 }
 

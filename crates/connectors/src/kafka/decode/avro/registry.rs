@@ -15,7 +15,8 @@ use crate::kafka::{TIMEOUT, UNREACHABLE, invalid};
 
 /// Bytes that are not Avro can name any number of schemas.
 const MAX_REMEMBERED_SCHEMAS: usize = 10_000;
-const SCHEMA_NOT_FOUND: u32 = 40403;
+/// The registry's codes for a subject, a version and a schema that it lacks.
+const NOT_FOUND: [u32; 3] = [40401, 40402, 40403];
 
 /// A client of a schema registry.
 pub struct Registry {
@@ -43,13 +44,21 @@ impl Registry {
 
     /// Fails unless the registry answers, and lets us in.
     pub async fn check(&self) -> Result<()> {
-        self.get(1).await.map(drop)
+        self.get("schemas/ids/1").await.map(drop)
+    }
+
+    /// The newest schema of `subject`, if it has any.
+    pub async fn latest(&self, subject: &str) -> Result<Option<Schema>> {
+        let answer = self.get(&format!("subjects/{subject}/versions/latest")).await?;
+        answer
+            .map(|it| parsed(&it).map_err(|why| invalid(format!("the schema of subject \"{subject}\" {why}"))))
+            .transpose()
     }
 
     /// `None` if the registry says that it has no such schema.
-    async fn get(&self, id: u32) -> Result<Option<serde_json::Value>> {
+    async fn get(&self, path: &str) -> Result<Option<serde_json::Value>> {
         let mut url = self.url.clone();
-        url.set_path(&format!("{}/schemas/ids/{id}", self.url.path().trim_end_matches('/')));
+        url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
         let mut request = self.client.get(url);
         if let Some((user, password)) = &self.login {
             request = request.basic_auth(user, password.as_ref());
@@ -63,7 +72,7 @@ impl Registry {
             serde_json::from_slice(&response.bytes().await.map_err(failure)?).unwrap_or_default();
         // A wrong path is not found either, and must not have every message rejected.
         match is_absent {
-            true if body["error_code"] == SCHEMA_NOT_FOUND => Ok(None),
+            true if NOT_FOUND.iter().any(|code| body["error_code"] == *code) => Ok(None),
             false if body["schema"].is_string() => Ok(Some(body)),
             _ => Err(Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry")
                 .with_hint("Check its port and its path.")),
@@ -77,13 +86,8 @@ impl Registry {
         self.schemas.retain(|_, schema| has_room && schema.is_ok());
         for part in parts {
             let Some((id, _)) = unframed(part).filter(|(id, _)| !self.schemas.contains_key(id)) else { continue };
-            let schema = match self.get(id).await? {
-                Some(answer) => match (answer["schemaType"].as_str(), answer["schema"].as_str()) {
-                    (None | Some("AVRO"), Some(json)) => {
-                        Schema::parse(json).map_err(|why| format!("its schema, number {id}, can't be used: {why}"))
-                    }
-                    _ => Err(format!("its schema, number {id}, is not one of Avro's")),
-                },
+            let schema = match self.get(&format!("schemas/ids/{id}")).await? {
+                Some(answer) => parsed(&answer).map_err(|why| format!("its schema, number {id}, {why}")),
                 None => Err(format!("the registry has no schema number {id}")),
             };
             self.schemas.insert(id, schema);
@@ -96,6 +100,13 @@ impl Registry {
         let schema = self.schemas[&id].as_ref()?;
         let json = to_json(schema, avro, role, to).map_err(|why| format!("it does not fit its schema: {why}"))?;
         Ok((json != "null").then(|| (json.into(), Some(&*schema.connect))))
+    }
+}
+
+fn parsed(answer: &serde_json::Value) -> Result<Schema, Reason> {
+    match (answer["schemaType"].as_str(), answer["schema"].as_str()) {
+        (None | Some("AVRO"), Some(json)) => Schema::parse(json).map_err(|why| format!("can't be used: {why}")),
+        _ => Err("is not one of Avro's".into()),
     }
 }
 

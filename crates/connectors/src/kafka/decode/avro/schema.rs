@@ -13,6 +13,8 @@ pub struct Schema {
     pub root: usize,
     /// The JSON of Connect's schema for the same values, as far as columns need it.
     pub connect: String,
+    /// As the parser has them.
+    pub marks: HashMap<usize, (String, Value)>,
 }
 
 pub enum Type {
@@ -52,13 +54,15 @@ struct Parser {
     by_full_name: HashMap<String, usize>,
     /// The name and the parameters that Connect has given a type.
     marks: HashMap<usize, (String, Value)>,
+    /// The default that it has given one.
+    defaults: HashMap<usize, Value>,
 }
 
 impl Schema {
     pub fn parse(json: &str) -> Result<Self, Reason> {
         let mut parser = Parser::default();
         let root = parser.add(&serde_json::from_str(json).map_err(|error| error.to_string())?, "")?;
-        Ok(Self { connect: parser.connect(root, "", 0).to_string(), types: parser.types, root })
+        Ok(Self { connect: parser.connect(root, "", 0).to_string(), types: parser.types, marks: parser.marks, root })
     }
 }
 
@@ -125,6 +129,7 @@ impl Parser {
             let parameters = json.get("connect.parameters").cloned().unwrap_or(json!({}));
             self.marks.insert(self.types.len(), (name.into(), parameters));
         }
+        self.defaults.extend(json.get("connect.default").map(|it| (self.types.len(), it.clone())));
         self.types.push(new);
         self.types.len() - 1
     }
@@ -134,7 +139,14 @@ impl Parser {
         let mut schema = match &self.types[position] {
             Type::Union(variants) => {
                 match Vec::from_iter(variants.iter().filter(|&&it| !matches!(self.types[it], Type::Null)))[..] {
-                    [&only] => return self.connect(only, field, depth),
+                    [&only] => {
+                        let mut schema = self.connect(only, field, depth);
+                        let is_plain = matches!(self.types[only], Type::Boolean | Type::Integer(_) | Type::String);
+                        (schema["optional"], schema["is_default_encoded"]) =
+                            (json!(variants.len() > 1), json!(!is_plain));
+                        schema["default"] = json!(self.defaults.get(&only));
+                        return schema;
+                    }
                     _ => json!({"type": "union"}),
                 }
             }
