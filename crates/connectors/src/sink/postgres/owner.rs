@@ -69,14 +69,7 @@ impl Ownership {
         let Target { table, progress, .. } = target;
         let writer = format!("deltrie sink {:016x}", rand::random::<u64>());
         run(client, &format!("SET application_name = '{writer}'")).await?;
-        // To create it takes a right, even if it exists.
-        if ask(client, &format!("to_regclass({}) IS NULL", escape_literal(progress))).await? {
-            let create = format!(
-                "CREATE TABLE IF NOT EXISTS {progress} (destination regclass PRIMARY KEY, sink text NOT NULL,
-                    id bigint NOT NULL, created bigint NOT NULL, writer text NOT NULL, time bigint)"
-            );
-            run(client, &create).await?;
-        }
+        create_progress(client, progress).await?;
         let destination = format!("{}::regclass", escape_literal(table));
         let files = format!(
             "(SELECT md5(array_agg(pg_relation_filenode(relid) ORDER BY relid)::text)
@@ -274,6 +267,23 @@ impl Owner {
 
     pub fn delivered(&self) -> Delivered {
         Delivered { sink: self.sink, time: self.time.unwrap_or(Time::MIN) }
+    }
+}
+
+/// `IF NOT EXISTS` would not do. It takes the right to create even if the table exists, and fails beside another that creates it.
+async fn create_progress(client: &Client, progress: &str) -> Result<()> {
+    let exists = format!("to_regclass({}) IS NOT NULL", escape_literal(progress));
+    if ask(client, &exists).await? {
+        return Ok(());
+    }
+    let create = format!(
+        "CREATE TABLE {progress} (destination regclass PRIMARY KEY, sink text NOT NULL,
+            id bigint NOT NULL, created bigint NOT NULL, writer text NOT NULL, time bigint)"
+    );
+    // The loser of a race fails only once the winner has committed.
+    match run(client, &create).await {
+        Err(_) if ask(client, &exists).await == Ok(true) => Ok(()),
+        outcome => outcome,
     }
 }
 
