@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// Only builds of one protocol can be mixed, or use each other's saved views. It is raised for a change that can't wait
 /// for a [`Version`], and that release is installed with all nodes stopped.
-pub const PROTOCOL: u32 = 10;
+pub const PROTOCOL: u32 = 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u32);
@@ -20,9 +20,10 @@ impl Version {
     /// Mends the first one's wrong results, and what it failed to check between nodes.
     pub const SECOND: Self = Self(2);
     pub const THIRD: Self = Self(3);
+    pub const FOURTH: Self = Self(4);
     /// The oldest that this build acts as. A cluster that was stopped at an earlier one is raised to it before it is used.
-    pub const OLDEST: Self = Self::THIRD;
-    pub const NEWEST: Self = Self::THIRD;
+    pub const OLDEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::FOURTH;
     /// Stands in for the next version in tests. It differs in the results of `initcap`.
     #[cfg(debug_assertions)]
     pub const REHEARSED: Self = Self(Self::NEWEST.0 + 1);

@@ -39,7 +39,6 @@ pub use weigh::{Counts, Terms, Weight, add_up};
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::version_gate::VersionGate;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -345,10 +344,10 @@ impl Tree {
     }
 
     /// The same rows, for less work.
-    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids, gate: &mut VersionGate) -> Self {
+    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids) -> Self {
         copies::make_agree(&mut self, outputs, is_view, ids);
         let mut tree = pushdown::optimize(self);
-        semijoins::sink(&mut tree, gate);
+        semijoins::sink(&mut tree);
         tree
     }
 }

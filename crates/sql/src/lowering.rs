@@ -30,7 +30,6 @@ pub use sharing::Offer;
 use crate::bind::Bound;
 use crate::logical_plan::{Branch, Ids, Origin, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build};
-use crate::version_gate::{Rule, VersionGate};
 use crate::{Error, Kind, Layout, Result, SqlState};
 use frames::Ordered;
 use rows::Rows;
@@ -38,7 +37,6 @@ use sole::Sole;
 
 pub struct Maintainer<'a> {
     plan: &'a mut Plan,
-    pub gate: VersionGate,
     /// Arrangements that a join may use in place of a new one, the preferred first.
     offers: &'a [Offer],
     /// The positions of the offers that were used.
@@ -55,10 +53,9 @@ pub struct Maintainer<'a> {
 }
 
 impl<'a> Maintainer<'a> {
-    pub fn new(plan: &'a mut Plan, offers: &'a [Offer], gate: VersionGate) -> Self {
+    pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
         Self {
             plan,
-            gate,
             offers,
             accepted: BTreeSet::new(),
             cheaper: Vec::new(),
@@ -130,9 +127,7 @@ impl<'a> Maintainer<'a> {
             Tree::Get { origin: Origin::Working(number), columns } => self.working_rows(*number, columns),
             Tree::Get { .. } => Err(unmaintainable("negative_rows()")),
             Tree::Rows { columns, rows } => Ok(Rows::of(constant(columns, rows)?, columns).single_if(rows.len() == 1)),
-            _ if let Some(sole) = Sole::of(tree, needed).filter(|_| self.gate.has(Rule::DifferencesByTotals)) => {
-                self.sole(sole)
-            }
+            _ if let Some(sole) = Sole::of(tree, needed) => self.sole(sole),
             Tree::Map { input, computed } => {
                 let wanted = computed.iter().filter(|(column, _)| needed.contains(column));
                 let (columns, mut scalars): (Vec<_>, Vec<_>) = wanted.cloned().unzip();

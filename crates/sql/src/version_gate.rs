@@ -27,12 +27,6 @@ pub enum Rule {
     SpansFromNowAreFinite,
     /// An expression with a subquery is the key of `GROUP BY` that is written alike, and so NULL in the sets that lack that.
     SubqueriesCanBeKeys,
-    /// A semijoin filters the input of a join, and not its pairs.
-    SemijoinsSink,
-    /// `EXISTS (... a <> b)` on integers keeps three totals for each key, and no rows.
-    DifferencesByTotals,
-    /// Groups of rows that can't be negative are counted only for a plain count or sum.
-    UncountedGroups,
 }
 
 impl From<Rule> for Version {
@@ -44,17 +38,12 @@ impl From<Rule> for Version {
             | Rule::SpellingsOfPgDump
             | Rule::SchemasTellTablesApart
             | Rule::DomainsBeforeEnums => Self::SECOND,
-            Rule::DatesOnClocks
-            | Rule::SpansFromNowAreFinite
-            | Rule::SubqueriesCanBeKeys
-            | Rule::SemijoinsSink
-            | Rule::DifferencesByTotals
-            | Rule::UncountedGroups => Self::THIRD,
+            Rule::DatesOnClocks => Self::THIRD,
+            Rule::SpansFromNowAreFinite | Rule::SubqueriesCanBeKeys => Self::FOURTH,
         }
     }
 }
 
-#[derive(Clone, Copy)]
 pub struct VersionGate {
     version: Version,
     /// Those that would have given the same answers so far.

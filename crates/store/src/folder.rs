@@ -19,7 +19,7 @@ use crate::survey;
 
 /// Of the identity, of a store's files and the chunks in them, and of the catalog's entries. The Raft log has a number
 /// of its own.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// All that these wrote can be read as it is. Such a folder gets the current number before anything else is written, so
 /// that its old release refuses it from then on.
 const READABLE_FORMATS: std::ops::RangeInclusive<u32> = 2..=FORMAT;

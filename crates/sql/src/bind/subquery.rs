@@ -180,7 +180,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn dependent<'a>(&'a mut self, source: &'a Tree) -> Dependent<'a> {
-        Dependent { ids: &mut self.ids, gate: &mut self.gate, source, is_of_view: self.session.is_none() }
+        Dependent { ids: &mut self.ids, source, is_of_view: self.session.is_none() }
     }
 
     /// Adds the columns of `subqueries` to `tree`.

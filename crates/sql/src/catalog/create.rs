@@ -21,7 +21,6 @@ use crate::bind::stored::misreading;
 use crate::bind::{Binder, Bound, refuse};
 use crate::lowering::{Maintainer, Offer};
 use crate::statement::{CREATE_FUNCTION, emits_on_close, identifier, parse_view};
-use crate::version_gate::VersionGate;
 use crate::{Alter, DIFF, Error, Result, SqlState, budget};
 
 /// Subscriptions add columns with these names.
@@ -227,8 +226,7 @@ impl Catalog {
         view.asks_for_zone = binder.asked_for_zone;
         view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
         view.inputs = binder.inputs_to_save().into();
-        let gate = binder.gate;
-        view.alike_in = gate.alike;
+        view.alike_in = binder.gate.alike;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
@@ -251,7 +249,7 @@ impl Catalog {
             true => self.bind_emission(view, definition, &statement.query)?,
             false => bound,
         };
-        let (layout, accepted) = self.lower_view(view, &bound, key, offers, gate)?;
+        let (layout, accepted) = self.lower_view(view, &bound, key, offers)?;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
@@ -272,14 +270,12 @@ impl Catalog {
         bound: &Bound,
         key: Option<Vec<usize>>,
         offers: &[Offer],
-        gate: VersionGate,
     ) -> Result<(Layout, Vec<Offer>)> {
         let before = (!budget::is_replaying()).then(|| self.plan.clone());
         let mut lower = |plan: &mut Arc<_>, offers: &[Offer]| -> Result<_> {
-            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers, gate);
+            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers);
             let layout = maintainer.view(bound, key.clone())?;
             let (accepted, wider) = (maintainer.accepted(), maintainer.wider_offers());
-            view.alike_in = maintainer.gate.alike;
             view.offers = maintainer.made;
             view.warnings = Vec::from_iter(maintainer.meets_all_pairs.then(|| ALL_PAIRS.to_owned()));
             Ok(((layout, accepted), wider))
@@ -312,8 +308,7 @@ impl Catalog {
         let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;
-            let gate = VersionGate::new(self.binding_version());
-            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[], gate).view(&rows, Some(key))?;
+            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[]).view(&rows, Some(key))?;
             index.layout = Some(Layout { fallible: source.fallible.clone(), ..layout });
             return Ok(());
         }

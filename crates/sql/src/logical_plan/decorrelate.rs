@@ -15,12 +15,10 @@ use super::nearest::Nearest;
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Recursion, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::version_gate::VersionGate;
 
 /// Joins subqueries to the rows that they refer to.
 pub struct Dependent<'a> {
     pub ids: &'a mut Ids,
-    pub gate: &'a mut VersionGate,
     /// Has the columns that subqueries refer to, with at least the values that the outer rows have.
     pub source: &'a Tree,
     /// A view's rows have a limit to their size. A one-off query's have none.

@@ -8,16 +8,15 @@
 use super::join_order::is_met_on_key;
 use super::{Aggregator, Join, JoinKey, JoinKind, Tree};
 use crate::scalar::{Columns, Op, Scalar};
-use crate::version_gate::{Rule, VersionGate};
 
-pub(super) fn sink(tree: &mut Tree, gate: &mut VersionGate) {
+pub(super) fn sink(tree: &mut Tree) {
     // A step must keep the shape that its binder has checked.
     if matches!(tree, Tree::Recursive { .. }) {
         return;
     }
-    tree.inputs_mut().into_iter().for_each(|input| sink(input, gate));
+    tree.inputs_mut().into_iter().for_each(sink);
     let Tree::Join(join) = tree else { return };
-    let Some(path) = destination(join).filter(|_| gate.has(Rule::SemijoinsSink)) else { return };
+    let Some(path) = destination(join) else { return };
     let take = |tree: &mut Tree| std::mem::replace(tree, Tree::unit());
     let (mut left, right, on) = (take(&mut join.left), take(&mut join.right), std::mem::take(&mut join.on));
     let place = left.at_mut(&path);

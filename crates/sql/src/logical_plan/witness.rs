@@ -8,7 +8,6 @@ use datafusion::logical_expr::Operator;
 use super::{Aggregate, Aggregator, Dependent, JoinKey, Origin, Tree};
 use crate::Kind;
 use crate::scalar::{Columns, Scalar, build};
-use crate::version_gate::Rule;
 
 impl Dependent<'_> {
     /// At most one row for each key, and conditions, such that the same `outer` rows have a match as do in `inner`.
@@ -47,7 +46,6 @@ impl Dependent<'_> {
         }
         if let [(least, _), (greatest, _)] = &aggregates[..]
             && (bound.data_type().is_integer() && !groups.is_empty() && inner.has_no_signs())
-            && self.gate.has(Rule::DifferencesByTotals)
         {
             let present = |value: &Scalar| build::not(build::is_null(value.clone()));
             let sole =

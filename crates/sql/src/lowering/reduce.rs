@@ -16,7 +16,6 @@ use crate::Result;
 use crate::kernel::{Kernel, Limit};
 use crate::logical_plan::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::version_gate::Rule;
 
 pub type Wanted<'a> = &'a (Column, Aggregate);
 
@@ -56,10 +55,7 @@ impl Maintainer<'_> {
             Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Pick { .. })));
         let (distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
         // The count decides whether a group has a row. If no row is negative, so does any other part.
-        let is_uncounted = plain.is_empty()
-            && !aggregates.is_empty()
-            && !self.plan.may_be_negative(&rows.base)
-            && self.gate.has(Rule::UncountedGroups);
+        let is_uncounted = plain.is_empty() && !aggregates.is_empty() && !self.plan.may_be_negative(&rows.base);
         let counts = (!is_uncounted).then(|| self.accumulate(rows, keys, &plain)).transpose()?;
         let mut summands = self.distinct_summands(rows, keys, &distinct)?;
         let may_sum = summands.len() + extremes.iter().filter(|(column, _)| is_summable(column)).count() > 1;
