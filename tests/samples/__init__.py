@@ -1,7 +1,8 @@
 """A node's folder, its dump and its backup, for each format that a release has had.
 
 `python -m samples` adds those of the current format. It replaces none: a change that can't read them needs a new number.
-Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0. A later build added editions to that. Format 3 is that of a4d8d79 and 7f0a0307. `python -m samples.backup` adds a backup.
+Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0. A later build added editions to that. Format 3 is that of a4d8d79 and 7f0a0307.
+Format 4 is that of 8e0aceb0, whose released program wrote `format-4-released` and `backup-of-format-4`. `python -m samples.backup` adds a backup.
 """
 
 import base64

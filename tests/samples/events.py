@@ -1,10 +1,10 @@
-"""What format 4 has added: SQL functions, and a table with a watermark, a closed window, an open one and a late row."""
+"""What format 5 has added: SQL functions, and a table with a watermark, a closed window, an open one and a late row."""
 
 from decimal import Decimal
 
 from harness import Node, eventually
 
-FIRST_FORMAT = 4
+FIRST_FORMAT = 5
 DEFINITIONS = """
     CREATE TABLE tariffs (depot INT PRIMARY KEY, cents INT);
     INSERT INTO tariffs VALUES (1, 10), (2, 100);

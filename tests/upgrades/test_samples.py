@@ -69,8 +69,9 @@ def test_the_backup_of_every_format_is_restored(archive, start_cluster, expected
     assert contents(node) == expected
     with Producer(node, "latest", "loader") as producer:
         assert producer.last_saved()["seq"] == 1
-    if archive != BACKUPS[0]:
+    if archive.name >= f"backup-of-format-{events.FIRST_FORMAT}":
         events.check(node)
+    if archive != BACKUPS[0]:
         # Only that first backup has a hash of her password, though none of their clusters had credentials.
         node.sql("ALTER USER ann PASSWORD 'her words'")
     with node.connect(user="ann", password="her words") as ann:

@@ -8,9 +8,10 @@ import os
 import tarfile
 
 from harness import BINARY, ROOT, Node, builds, eventually
-from samples import unpack
+from samples import own_port, unpack
 
-ARCHIVE = ROOT / "tests/samples/views.tar.xz"
+ARCHIVE = ROOT / "tests/samples/views-of-protocol-11.tar.xz"
+OF_LAST_RELEASE = ROOT / "tests/samples/views.tar.xz"
 # A folder knows its node's address, so this can't be any free port.
 PORT = 7380
 VIEWS = {
@@ -36,12 +37,13 @@ def running(folder):
     node = Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], expect=1)
     if (writer := folder.with_name("build")).exists():
         node.flags.append(f"--upgrade={writer.read_text()},{builds.name_of(BINARY)}")
-    node.start()
-    try:
-        eventually(lambda: node.status()["ready"])
-        yield node
-    finally:
-        node.kill()
+    with own_port(PORT):
+        node.start()
+        try:
+            eventually(lambda: node.status()["ready"])
+            yield node
+        finally:
+            node.kill()
 
 
 def add_items(node, first, last):
@@ -64,17 +66,27 @@ def write_sample(folder):
         archive.add(folder.with_name("build"), "build")
 
 
+def recomputations_after_following_changes(node):
+    add_items(node, 301, 400)
+    for change in ("UPDATE items SET kind = 2, price = 0 WHERE id % 3 = 0", "DELETE FROM kinds", "DELETE FROM items"):
+        node.sql(change)
+        for name, query in VIEWS.items():
+            assert sorted(node.sql(f"SELECT * FROM {name}")) == sorted(node.sql(query)), name
+            assert node.sql(f"SELECT * FROM negative_rows('{name}')") == []
+    return sum(worker["recomputations"] for worker in node.status()["nodes"][0]["workers"])
+
+
+def test_no_view_that_the_last_release_saved_is_trusted_even_if_its_build_is_named(tmp_path):
+    with running(unpack(OF_LAST_RELEASE, tmp_path)[0]) as node:
+        assert recomputations_after_following_changes(node) > 0
+        assert "saved by another build" in node.log()
+
+
 def test_the_views_of_the_sample_are_taken_over_and_follow_every_change(tmp_path):
     if os.environ.get("DELTRIE_RENEW_SAMPLES"):
         (tmp_path / "new").mkdir()
         write_sample(tmp_path / "new/folder")
     with running(unpack(ARCHIVE, tmp_path)[0]) as node:
-        add_items(node, 301, 400)
-        for change in ("UPDATE items SET kind = 2, price = 0 WHERE id % 3 = 0", "DELETE FROM kinds", "DELETE FROM items"):
-            node.sql(change)
-            for name, query in VIEWS.items():
-                assert sorted(node.sql(f"SELECT * FROM {name}")) == sorted(node.sql(query)), name
-                assert node.sql(f"SELECT * FROM negative_rows('{name}')") == []
-        recomputations = sum(worker["recomputations"] for worker in node.status()["nodes"][0]["workers"])
+        recomputations = recomputations_after_following_changes(node)
         # Another protocol makes such a build, or a compiler with another version of Unicode.
         assert recomputations == 0 or "saved by another build" in node.log()
