@@ -1,45 +1,14 @@
 """A node goes on saying how it is while one of its workers does not answer, and the others go on without it."""
 
-import contextlib
-import ctypes
-import os
-import time
-from pathlib import Path
-
 from harness import eventually
+from harness.faults import preload
 from harness.observed import evicted
-
-
-@contextlib.contextmanager
-def stopped_worker(node):
-    """Stops the thread of the node's first worker, and no other, as a long step would."""
-    seize, interrupt, resume, detach, any_thread = 0x4206, 0x4207, 7, 17, 0x40000000
-    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
-    thread = next(
-        int(task.name) for task in tasks if (task / "comm").read_text() == "worker 0\n"
-    )
-    ptrace = ctypes.CDLL(None).ptrace
-    assert (
-        ptrace(seize, thread, None, None) == ptrace(interrupt, thread, None, None) == 0
-    ), "ptrace is not allowed"
-    os.waitpid(thread, any_thread)
-    # Unless it was in a system call, it may hold a lock that the other threads need.
-    while Path(f"/proc/{thread}/syscall").read_text().startswith("-1"):
-        assert ptrace(resume, thread, None, None) == 0
-        time.sleep(0.01)
-        assert ptrace(interrupt, thread, None, None) == 0
-        os.waitpid(thread, any_thread)
-    try:
-        yield
-    finally:
-        # If the node has ended, it can't be waited for until this thread has been.
-        if ptrace(detach, thread, None, None) != 0:
-            os.waitpid(thread, any_thread)
+from harness.workers import IDLE, stopped_worker
 
 
 def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    with stopped_worker(node):
+    with stopped_worker(node, IDLE):
         first = node.status()
         assert first["nodes"][0]["up"] or not first["ready"]
         eventually(lambda: node.status()["nodes"][0]["up"])
@@ -47,7 +16,7 @@ def test_a_node_whose_worker_is_busy_does_not_show_itself_as_down(start_cluster)
 
 def test_metrics_are_served_while_a_worker_is_stuck(start_cluster):
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1]).nodes
-    with stopped_worker(node):
+    with stopped_worker(node, IDLE):
         assert "deltrie_ready" in node.http("/metrics")
 
 
@@ -58,7 +27,7 @@ def test_a_stuck_worker_is_shown_as_late_with_its_last_figures_until_it_answers(
         return [it for it in node.status()["nodes"][0]["workers"] if it["late"] == late]
 
     eventually(lambda: worker(late=False))
-    with stopped_worker(node):
+    with stopped_worker(node, IDLE):
         assert eventually(lambda: worker(late=True))[0]["arrangements"]
     eventually(lambda: worker(late=False))
 
@@ -66,8 +35,21 @@ def test_a_stuck_worker_is_shown_as_late_with_its_last_figures_until_it_answers(
 def test_a_node_whose_idle_worker_never_wakes_is_evicted_until_it_does(start_cluster):
     cluster = start_cluster(workers=1).wait_settled()
     cluster[1].sql("CREATE TABLE t (a BIGINT); INSERT INTO t VALUES (1)")
-    with stopped_worker(cluster[0]):
+    with stopped_worker(cluster[0], IDLE):
         eventually(lambda: evicted(cluster[1]) == [cluster[0].address], what="the eviction")
         cluster[1].sql("INSERT INTO t VALUES (2)")
     cluster.wait_whole()
     assert cluster[0].sql("SELECT a FROM t ORDER BY a") == [(1,), (2,)]
+
+
+def test_a_node_answers_and_reports_a_worker_that_is_kept_from_running_as_it_weighs_memory(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    (node,) = cluster.nodes
+    preload(node, "held_worker.c", f"HELD_WORKER={(switch := tmp_path / 'held')}")
+    cluster.restart_all()[0].sql("CREATE TABLE t (n BIGINT)")
+    switch.touch()
+    eventually(switch.read_text, what="the worker's reading")
+    eventually(lambda: "a worker is stuck" in node.log(), what="a stuck worker")
+    assert node.status()["nodes"][0]["workers"][0]["late"]
+    switch.unlink()
+    cluster.wait_ready()[0].sql("INSERT INTO t VALUES (1)")

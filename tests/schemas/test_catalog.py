@@ -1,9 +1,7 @@
 """A change of the catalog costs its own size, and no view can keep the cluster from coming up to drop it."""
 
-import contextlib
 import ctypes
 import json
-import os
 import platform
 import signal
 import threading
@@ -12,10 +10,10 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import deltrie, eventually, require
+from harness.workers import READING_ITS_CLOCK, stopped_worker, worker_thread
 
 COLUMNS = ", ".join(f"column_number_{number} BIGINT" for number in range(30))
 TGKILL = {"x86_64": 234, "aarch64": 131}.get(platform.machine())
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
 
 def coordinator_bytes(node):
@@ -52,28 +50,13 @@ def test_large_changes_do_not_pile_up_in_the_log_and_a_node_that_missed_them_cat
     assert cluster.restart_all()[2].sql("SELECT number FROM v") == [(changes - 1,)]
 
 
-def worker_thread(node):
-    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
-    (worker,) = (task for task in tasks if (task / "comm").read_text().strip() == "worker 0")
-    return int(worker.name)
-
-
 def is_busy(node):
     (own,) = (each for each in node.status()["nodes"] if each["address"] == node.address)
     return any(worker["busy_share"] > 0.8 for worker in own["workers"])
 
 
-@contextlib.contextmanager
-def stalled_worker(node):
-    """Keeps only the worker's thread from running, as a wait for a page or a core would."""
-    thread, ptrace = worker_thread(node), ctypes.CDLL(None).ptrace
-    require("ptrace", ptrace(PTRACE_SEIZE, thread, None, None) == 0)
-    assert ptrace(PTRACE_INTERRUPT, thread, None, None) == 0
-    os.waitpid(thread, WAIT_FOR_THREADS)
-    try:
-        yield
-    finally:
-        assert ptrace(PTRACE_DETACH, thread, None, None) == 0
+def cpu_seconds(node):
+    return sum(each["cpu_seconds"] for worker in node.status()["nodes"][0]["workers"] for each in worker["arrangements"])
 
 
 def abort_worker(node):
@@ -90,8 +73,9 @@ def test_a_view_in_which_a_worker_is_twice_kept_from_running_is_not_set_aside(st
     node.sql("CREATE MATERIALIZED VIEW long AS SELECT count(*) FROM t a JOIN t b ON a.n * b.n % 1000 = 1")
     node.sql("INSERT INTO t SELECT * FROM generate_series(1, 200000)")
     for _ in range(2):
-        eventually(lambda: is_busy(node), what="work on the view")
-        with stalled_worker(node):
+        before = cpu_seconds(node)
+        eventually(lambda: cpu_seconds(node) > before + 0.5, what="work on the view")
+        with stopped_worker(node, READING_ITS_CLOCK):
             said = node.log().count("a worker is stuck")
             eventually(lambda: node.log().count("a worker is stuck") > said, what="a stuck worker")
     # A new coordinator hears what a node blames before it lets that node in.

@@ -69,7 +69,11 @@ pub enum Mark {
 pub struct Memory {
     limit_bytes: u64,
     workers: usize,
-    weight: Mutex<Weight>,
+    /// The last reading, and the claims since.
+    weight_bytes: AtomicU64,
+    /// Held by whoever takes a reading. Nobody waits for it, since that may be a worker which is kept from running.
+    weighing: Mutex<Weighing>,
+    program_released: Mutex<Option<Instant>>,
     /// What is not resident yet, and will be without anybody's asking.
     reserved_bytes: Arc<AtomicU64>,
     /// What the steps that are under way have been granted.
@@ -91,21 +95,9 @@ impl Drop for Reservation {
     }
 }
 
-struct Weight {
-    used_bytes: u64,
+struct Weighing {
     taken: Instant,
     given_back: Instant,
-    program_released: Option<Instant>,
-}
-
-impl Weight {
-    /// Does nothing if that was done within `spacing`.
-    fn release_program(&mut self, spacing: Duration) {
-        if self.program_released.is_none_or(|released| released.elapsed() >= spacing) {
-            program_pages::release();
-            (self.used_bytes, self.program_released) = (resident_bytes(), Some(Instant::now()));
-        }
-    }
 }
 
 impl Memory {
@@ -114,12 +106,9 @@ impl Memory {
         Self {
             limit_bytes,
             workers: 1,
-            weight: Mutex::new(Weight {
-                used_bytes: resident_bytes(),
-                taken: now,
-                given_back: now,
-                program_released: None,
-            }),
+            weight_bytes: AtomicU64::new(resident_bytes()),
+            weighing: Mutex::new(Weighing { taken: now, given_back: now }),
+            program_released: Mutex::new(None),
             reserved_bytes: Arc::default(),
             step_bytes: AtomicUsize::new(0),
             shedding_workers: AtomicUsize::new(0),
@@ -151,26 +140,47 @@ impl Memory {
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
-        let (mut weight, now) = (self.weight.lock(), Instant::now());
-        if now >= weight.taken + WEIGHT_LIFE {
-            (weight.used_bytes, weight.taken) = (resident_bytes(), now);
-            if weight.used_bytes >= self.bytes_at(Mark::Spill) {
-                weight.release_program(PROGRAM_RELEASE_SPACING);
-            }
-            let excess_bytes = weight.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
-            if excess_bytes > 0 && now >= weight.given_back + GIVE_BACK_SPACING {
-                heap::forbid_huge_pages();
-                heap::give_back(excess_bytes as usize);
-                match resident_bytes() {
-                    bytes if bytes >= self.bytes_at(Mark::Inserts) => heap::give_back_all(),
-                    // Freed small blocks are kept for a second, and under a load they would take all the room for its ticks.
-                    bytes if bytes >= self.bytes_at(Mark::GreedyStatements) => heap::give_back_small_blocks(),
-                    _ => {}
-                }
-                (weight.used_bytes, weight.given_back) = (resident_bytes(), now);
-            }
+        if let Some(mut weighing) = self.weighing.try_lock()
+            && weighing.taken.elapsed() >= WEIGHT_LIFE
+        {
+            self.weight_bytes.store(self.weigh(&mut weighing), Relaxed);
         }
-        weight.used_bytes + self.reserved_bytes.load(Relaxed)
+        self.weight_bytes.load(Relaxed) + self.reserved_bytes.load(Relaxed)
+    }
+
+    /// The resident size, once what the marks ask for has gone back to the system.
+    fn weigh(&self, weighing: &mut Weighing) -> u64 {
+        let now = Instant::now();
+        weighing.taken = now;
+        let mut used_bytes = resident_bytes();
+        if used_bytes >= self.bytes_at(Mark::Spill) && self.release_program(PROGRAM_RELEASE_SPACING) {
+            used_bytes = resident_bytes();
+        }
+        let excess_bytes = used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
+        if excess_bytes == 0 || now < weighing.given_back + GIVE_BACK_SPACING {
+            return used_bytes;
+        }
+        heap::forbid_huge_pages();
+        heap::give_back(excess_bytes as usize);
+        match resident_bytes() {
+            bytes if bytes >= self.bytes_at(Mark::Inserts) => heap::give_back_all(),
+            // Freed small blocks are kept for a second, and under a load they would take all the room for its ticks.
+            bytes if bytes >= self.bytes_at(Mark::GreedyStatements) => heap::give_back_small_blocks(),
+            _ => {}
+        }
+        weighing.given_back = now;
+        resident_bytes()
+    }
+
+    /// Gives the program's pages back, and says so, unless that was done within `spacing`.
+    fn release_program(&self, spacing: Duration) -> bool {
+        let mut released = self.program_released.lock();
+        let is_due = released.is_none_or(|released| released.elapsed() >= spacing);
+        if is_due {
+            program_pages::release();
+            *released = Some(Instant::now());
+        }
+        is_due
     }
 
     pub(crate) fn reserve(&self, bytes: u64) -> Reservation {
@@ -234,7 +244,7 @@ impl Memory {
         // The reading counts freed memory, and claims that may have been used already.
         let fits_without = |freed_bytes| {
             heap::give_back(freed_bytes);
-            self.weight.lock().used_bytes = resident_bytes();
+            self.weight_bytes.store(resident_bytes(), Relaxed);
             lacking_bytes() == 0
         };
         if lacking_bytes() == 0 || fits_without(bytes) {
@@ -242,7 +252,8 @@ impl Memory {
         }
         // A statement can't wait for the next release, and its mark leaves room for the pages that return.
         if mark == Mark::GreedyStatements {
-            self.weight.lock().release_program(URGENT_PROGRAM_RELEASE_SPACING);
+            self.release_program(URGENT_PROGRAM_RELEASE_SPACING);
+            self.weight_bytes.store(resident_bytes(), Relaxed);
         }
         match lacking_bytes() {
             0 => true,
@@ -254,7 +265,7 @@ impl Memory {
     pub fn claim(&self, bytes: usize, mark: Mark) -> bool {
         let fits = self.has_room(bytes, mark);
         if fits {
-            self.weight.lock().used_bytes += bytes as u64;
+            self.weight_bytes.fetch_add(bytes as u64, Relaxed);
         }
         fits
     }
