@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+from harness import eventually
 from harness.faults import with_slow_disk_switch
 
 # A checkpoint is due after 30 s, and its files need dozens of syncs.
@@ -64,3 +65,38 @@ def test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second(start_clus
             served = time.monotonic()
         assert time.monotonic() < served + 30, "no write succeeded for 30 s"
     assert [node["up"] for node in cluster[0].status()["nodes"]] == [True] * 4
+
+
+def longest_wait_for_a_write(node, seconds, limit_s):
+    """Writes single rows for `seconds`, and gives up once none has succeeded for `limit_s`."""
+    began = served = time.monotonic()
+    longest_s = 0
+    while served < began + seconds and longest_s < limit_s:
+        since = served
+        with contextlib.suppress(psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown):
+            node.sql("INSERT INTO t VALUES ('a')")
+            served = time.monotonic()
+        longest_s = max(longest_s, time.monotonic() - since)
+    return longest_s
+
+
+def test_writes_go_on_after_a_join_among_slow_disks_though_one_is_quick_for_a_moment(start_cluster):
+    cluster = start_cluster()
+    switches = {node: with_slow_disk_switch(node) for node in cluster.nodes}
+    cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t (s TEXT)")
+    for switch in switches.values():
+        switch.touch()
+    follower = next(node for node in cluster.nodes if node.address != cluster[0].status()["coordinator"])
+
+    def sync_ms():
+        nodes = cluster[0].status()["nodes"]
+        return next(node["measurements"]["sync_ms"] for node in nodes if node["address"] == follower.address)
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(longest_wait_for_a_write, cluster[0], 45, 25)
+        cluster.add_node()
+        eventually(lambda: len(cluster[0].status()["nodes"]) == 4)
+        switches[follower].unlink()
+        eventually(lambda: sync_ms() < 500)
+        switches[follower].touch()
+        assert writing.result() < 25
