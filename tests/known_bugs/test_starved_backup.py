@@ -1,7 +1,7 @@
 """A backup gets no turn among staged writes that overlap, though they are in different tables."""
 
+import contextlib
 import itertools
-import select
 import subprocess
 import time
 
@@ -18,18 +18,21 @@ def test_a_backup_ends_beside_large_deletions_that_overlap(lone_node, tmp_path):
         return node.connect().execute(f"BEGIN; DELETE FROM {table}").connection
 
     deleter, end = stage("t0"), time.monotonic() + 90
-    command = [BINARY, "backup", tmp_path / "backup", "--at", node.address]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as backup:
+    command, output = [BINARY, "backup", tmp_path / "backup", "--at", node.address], tmp_path / "output"
+    with output.open("w") as file, subprocess.Popen(command, stdout=file, stderr=subprocess.STDOUT) as backup:
         try:
             for number in itertools.count(1):
-                if select.select([backup.stdout], [], [], 3)[0]:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    backup.wait(3)
+                # Before its verdict, it may say that it tries again.
+                if backup.poll() is not None or "large writes keep overlapping" in output.read_text():
                     break
-                assert time.monotonic() < end, "the backup has neither ended nor said why"
+                assert time.monotonic() < end, f"the backup has neither ended nor said why: {output.read_text()}"
                 earlier, deleter = deleter, stage(f"t{number}")
                 earlier.execute("COMMIT")
-            said = backup.stdout.readline()
         finally:
             backup.kill()
+    said = output.read_text()
     if "large writes keep overlapping" in said:
         raise KnownIssue(said)
-    assert said.startswith("Backed up")
+    assert backup.returncode == 0 and "Backed up" in said, said
