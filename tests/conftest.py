@@ -1,6 +1,13 @@
 """Most tests of a file share one cluster of three nodes, and find it empty. Those that break things start their own."""
 
 import contextlib
+import inspect
+import itertools
+import os
+import random
+import re
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -11,7 +18,11 @@ from harness.apache_kafka import start_kafka  # noqa: E402, F401
 from harness.faults import Audit  # noqa: E402
 from harness.kafka import broker, own_broker  # noqa: E402, F401
 from harness.memory import lone_node  # noqa: E402, F401
+from harness.network import INSIDE  # noqa: E402
 from random_sql import engines  # noqa: E402
+
+TIMED = re.compile(r"time\.(sleep|monotonic|time|perf_counter)\(|slow_disk")
+FOLDERS_ON_DISK = ["disks", "memory"]
 
 
 def pytest_addoption(parser):
@@ -20,6 +31,31 @@ def pytest_addoption(parser):
     )
     parser.addoption("--nodes", type=int, help="how many nodes they have, instead of what --size says")
     parser.addoption("--seconds", type=int, help="how long their load lasts, instead of what --size says")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for function, same in itertools.groupby(items, lambda item: item.function):
+        if TIMED.search(inspect.getsource(function)):
+            for item in same:
+                item.add_marker("timed")
+
+
+@pytest.fixture(autouse=True)
+def seeded(request):
+    """What a test draws from the module `random` follows from its name."""
+    random.seed(request.node.name)
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """`./test` keeps tests' data in memory, so that none stalls another's syncs. Tests of disks and spilling get a real one."""
+    disk = os.environ.get("DELTRIE_TEST_DISK")
+    if not disk or request.path.parent.name not in FOLDERS_ON_DISK or INSIDE in os.environ:
+        yield tmp_path
+        return
+    with tempfile.TemporaryDirectory(dir=disk) as folder:
+        yield Path(folder)
 
 
 @pytest.fixture

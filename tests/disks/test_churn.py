@@ -1,6 +1,6 @@
 """Disks stay within three times their live size, however fast rows are replaced."""
 
-import os
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +15,7 @@ from harness.scales import DISK_SLACK, Scales, disk_bytes
 
 LOT_ROWS, LOTS = 1000, 16
 ROWS = LOTS * LOT_ROWS
-BODIES = pa.array([os.urandom(2000).hex() for _ in range(LOT_ROWS)])
+BODIES = pa.array([random.Random(row).randbytes(2000).hex() for row in range(LOT_ROWS)])
 TABLES = {
     "signed": "CREATE TABLE notes (id BIGINT NOT NULL, body TEXT) WITH (key = 'id')",
     "upserts": "CREATE TABLE notes (place BIGINT PRIMARY KEY, id BIGINT NOT NULL, body TEXT)",
@@ -108,7 +108,7 @@ def test_churn_waits_for_a_checkpoint_though_it_all_falls_on_another_node(start_
     stuck.touch()
 
     def replace_the_only_row():
-        return {"place": [1], "id": [1], "body": [os.urandom(1 << 20).hex()]}
+        return {"place": [1], "id": [1], "body": [random.randbytes(1 << 20).hex()]}
 
     with Producer(node, "notes") as churning, Producer(node, "t") as inserting:
         for number in range(1, 9):

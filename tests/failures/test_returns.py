@@ -1,6 +1,6 @@
 """A node that returns holds nobody up, and gets its producers back. Generations keep what the last one had."""
 
-import os
+import random
 import re
 import threading
 import time
@@ -17,7 +17,7 @@ from harness.shop import ROWS, Shop
 pytestmark = pytest.mark.slow
 
 LOT_ROWS = 1000
-BODIES = pa.array([os.urandom(2000).hex() for _ in range(LOT_ROWS)])
+BODIES = pa.array([random.Random(row).randbytes(2000).hex() for row in range(LOT_ROWS)])
 
 
 def lot(number, diff=1):

@@ -1,7 +1,7 @@
 """Packets between nodes are dropped under the audit's load, while clients still reach every node."""
 
 import contextlib
-import os
+import random
 import time
 
 import psycopg
@@ -83,7 +83,7 @@ def test_a_catalog_that_takes_seconds_to_arrive_keeps_no_node_out(start_cluster,
     cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
     cluster[0].sql("CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('a')")
     for number in range(30):
-        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{random.randbytes(50_000).hex()}'")
     cluster[2].kill()
     network.slow_down(2, "8mbit")
     cluster[2].start()
@@ -97,7 +97,7 @@ def test_a_node_that_missed_megabytes_of_changes_catches_up_over_a_slow_link(sta
     cluster[2].kill()
     cluster.wait_ready()[0].sql("CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('a')")
     for number in range(30):
-        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{random.randbytes(50_000).hex()}'")
     network.slow_down(2, "8mbit")
     cluster[2].start()
     assert cluster.wait_whole()[2].sql("SELECT s FROM v29") == [("a",)]
@@ -114,7 +114,7 @@ def test_a_cluster_with_a_large_catalog_starts_again_over_slow_links(start_clust
     cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
     cluster[0].sql("CREATE TABLE t (s TEXT)")
     for number in range(30):
-        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{os.urandom(50_000).hex()}'")
+        cluster[0].sql(f"CREATE VIEW v{number} AS SELECT s FROM t WHERE s <> '{random.randbytes(50_000).hex()}'")
     for index, node in enumerate(cluster.nodes):
         node.kill()
         network.slow_down(index, "2mbit")
@@ -134,7 +134,7 @@ def test_a_large_definition_crosses_slow_links_and_nobody_is_evicted(start_clust
         network.slow_down(index, "2mbit")
     # At the coordinator it has its tick at once, so it takes effect even if it outlasts the statement's wait.
     with contextlib.suppress(psycopg.OperationalError):
-        coordinator.sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{os.urandom(300_000).hex()}'")
+        coordinator.sql(f"CREATE VIEW v AS SELECT s FROM t WHERE s <> '{random.randbytes(300_000).hex()}'")
     eventually(lambda: cluster[0].sql("SELECT * FROM v") == [])
     assert "is evicted" not in "".join(node.log() for node in cluster.nodes)
 

@@ -1,7 +1,7 @@
 """Rows that fill a node's memory or its disk."""
 
 import itertools
-import os
+import random
 
 import numpy as np
 
@@ -28,7 +28,7 @@ def write_huge(node, mib):
     node.sql("CREATE TABLE huge (a TEXT)")
     with Producer(node, "huge") as producer:
         for seq in range(1, mib // 3 + 1):
-            producer.write(seq, {"a": [os.urandom(3 * MIB // 2).hex()]})
+            producer.write(seq, {"a": [random.randbytes(3 * MIB // 2).hex()]})
     return seq
 
 

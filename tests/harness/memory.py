@@ -1,7 +1,7 @@
 """Nodes with little memory, and loads that exceed it."""
 
 import contextlib
-import os
+import random
 import threading
 import time
 from pathlib import Path
@@ -95,7 +95,7 @@ def answer_within(node, statement, seconds):
 def texts(count, width):
     """Random text, which can't be packed."""
     offsets = pa.array(range(0, (count + 1) * width, width), pa.int32()).buffers()[1]
-    return pa.StringArray.from_buffers(count, offsets, pa.py_buffer(os.urandom((count * width + 1) // 2).hex().encode()))
+    return pa.StringArray.from_buffers(count, offsets, pa.py_buffer(random.randbytes((count * width + 1) // 2).hex().encode()))
 
 
 def log_mib(node):

@@ -2,7 +2,7 @@
 
 import datetime
 import itertools
-import os
+import random
 
 from harness import Producer, eventually, expect_status
 from harness.known import KnownIssue, known_issue
@@ -18,7 +18,7 @@ def test_windows_close_on_a_disk_that_their_events_have_filled(request, tmp_path
     with Producer(node, "scans") as producer, expect_status("RESOURCE_EXHAUSTED", "disk"):
         for seq in itertools.count(1):
             at = datetime.datetime(2024, 1, 1) + datetime.timedelta(minutes=seq)
-            producer.write(seq, {"at": [at] * 100, "pad": [os.urandom(5000).hex() for _ in range(100)]})
+            producer.write(seq, {"at": [at] * 100, "pad": [random.randbytes(5000).hex() for _ in range(100)]})
     query = "SELECT window_end, count(*) FROM TUMBLE(scans, at, INTERVAL '5 minutes') GROUP BY 1"
     node.sql(f"CREATE MATERIALIZED VIEW counts AS {query} EMIT ON WINDOW CLOSE")
 

@@ -1,7 +1,7 @@
 """A huge row with a long history is read, merged and reduced within a node's memory."""
 
 import contextlib
-import os
+import random
 
 import psycopg
 import pytest
@@ -102,7 +102,7 @@ def test_a_write_to_many_indexes_stays_within_the_memory_limit(start_cluster, ro
     keys = [f"k{n}" for n in range(indexes)]
     node.sql(f"CREATE TABLE t (s TEXT, {', '.join(f'{key} INT' for key in keys)})")
     node.sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
-    texts = [os.urandom(row_bytes // 2).hex() for _ in range(rows)]
+    texts = [random.randbytes(row_bytes // 2).hex() for _ in range(rows)]
     columns = {"s": texts} | {key: [n] * rows for n, key in enumerate(keys)}
     with Producer(node, "t") as producer:
         producer.write(1, columns | {"_diff": [1] * rows})
@@ -125,8 +125,8 @@ def test_a_node_that_is_sent_all_the_copies_of_a_write_stays_within_the_memory_l
     nodes[0].sql(";".join(f"CREATE INDEX ON t ({key})" for key in keys))
     with Producer(nodes[0], "large") as producer:
         for seq in range(1, 81):
-            producer.write(seq, {"s": [os.urandom(500).hex() for _ in range(4000)]})
-    columns = {"s": [os.urandom(1_900_000).hex()]} | {key: [1] for key in keys}
+            producer.write(seq, {"s": [random.randbytes(500).hex() for _ in range(4000)]})
+    columns = {"s": [random.randbytes(1_900_000).hex()]} | {key: [1] for key in keys}
     with Producer(nodes[sender], "t") as producer:
         for seq, diff in [(1, 1), (2, -1)]:
             producer.write(seq, columns | {"_diff": [diff]})

@@ -1,6 +1,7 @@
 """Among many nodes, a subscriber that is far behind catches up through the relays."""
 
 import os
+import random
 from pathlib import Path
 
 from harness import Producer, Subscriber
@@ -23,7 +24,7 @@ def test_a_backlog_of_many_megabytes_comes_whole_without_a_link_to_every_owner(s
     sent, generation = {}, reader.status()["generation"]
     with Producer(writer, "t") as producer:
         for tick in range(TICKS):
-            ids, bodies = range(tick * ROWS, (tick + 1) * ROWS), [os.urandom(2000).hex() for _ in range(ROWS)]
+            ids, bodies = range(tick * ROWS, (tick + 1) * ROWS), [random.randbytes(2000).hex() for _ in range(ROWS)]
             time = producer.write(tick + 1, {"id": list(ids), "body": bodies})["time"]
             sent[time] = dict.fromkeys(zip(ids, bodies), 1)
     before, heard = sockets(reader), {}

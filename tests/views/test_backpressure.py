@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-import os
+import random
 import re
 import threading
 import time
@@ -129,7 +129,7 @@ def test_a_view_that_pins_too_much_history_is_emptied_alone_and_returns_once_it_
 
     def rewrite():
         seq = next(seqs)
-        producer.write(seq, {"id": range(rows), "note": [f"{seq:06}{os.urandom(20).hex()}" for _ in range(rows)]})
+        producer.write(seq, {"id": range(rows), "note": [f"{seq:06}{random.randbytes(20).hex()}" for _ in range(rows)]})
         assert node.sql("TABLE quick") == [(f"{seq:06}",)]
         return view_row(node, "state") == ("failed",)
 
