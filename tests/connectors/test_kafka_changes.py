@@ -214,9 +214,12 @@ def test_a_default_in_avro_is_doubted_too(read):
             assert read("n INT, day DATE", messages, keeps_nulls="true", **options) is None
 
 
-def test_an_event_without_a_schema_needs_no_declaration_for_a_default_or_a_document(node, read):
+def test_an_event_without_a_schema_needs_a_declaration_for_a_default_and_none_for_a_document(node, read):
     event = {"op": "c", "after": {"id": 1, "n": 7, "doc": '{"a": 1}'}, "source": {"connector": "postgresql"}}
-    assert read("id INT PRIMARY KEY, n INT, doc JSONB", [event], envelope="debezium") is None
+    assert read("id INT PRIMARY KEY, n INT NOT NULL", [event], envelope="debezium") is None
+    error = read("id INT PRIMARY KEY, n INT, doc JSONB", [event], envelope="debezium", on_error="skip")
+    assert "SET (keeps_nulls = true)" in error and node.sql("TABLE s") == []
+    assert read("id INT PRIMARY KEY, n INT, doc JSONB", [event], envelope="debezium", keeps_nulls="true") is None
     assert node.sql("SELECT * FROM s") == [(1, 7, {"a": 1})]
 
 

@@ -55,7 +55,7 @@ def test_a_missing_key_takes_its_columns_default_and_messages_keep_their_order(n
     read(columns, messages, on_error="skip")
     rows = node.sql("SELECT id, n, now() - seen < '1 hour' FROM s ORDER BY id")
     assert rows == [(1, 7, True), (2, None, True)]
-    assert "NULL" in read("id INT PRIMARY KEY DEFAULT 1", [({"other": 1}, {"n": 1})], envelope="upsert", message_key="other")
+    assert "lacks" in read("id INT PRIMARY KEY DEFAULT 1", [({"other": 1}, {"n": 1})], envelope="upsert", message_key="other")
 
 
 def test_a_key_of_one_column_may_be_in_the_format_or_plain_text(node, read):

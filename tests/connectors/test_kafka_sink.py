@@ -255,7 +255,7 @@ def test_what_its_backlog_rests_on_is_dropped_only_once_it_has_caught_up(node, k
 def test_what_the_brokers_would_never_take_is_refused(node, kafka):
     node.sql("CREATE TABLE t (id INT)")
     with pytest.raises(psycopg.Error, match="needs the option key"):
-        create(node, kafka.topic(config={"cleanup.policy": "compact"}))
+        create(node, kafka.topic(config={"cleanup.policy": "compact"}), ", envelope = 'append'")
     with pytest.raises(psycopg.Error, match="timeout is larger"):
         create(node, kafka.topic(), ", transaction_seconds = 3600")
 

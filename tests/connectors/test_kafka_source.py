@@ -21,7 +21,7 @@ from harness.network import Network, in_namespace
 DEBEZIUM = Path(__file__).parents[1] / "debezium"
 UTC = datetime.UTC
 # What the captured messages don't say without their schemas.
-DECLARED = """, short_arrays = true,
+DECLARED = """, short_arrays = true, keeps_nulls = true,
     encodings = 'price scale(2), day days, placed microseconds, seen milliseconds, opens microseconds, photo base64'"""
 
 
@@ -141,6 +141,7 @@ def test_debeziums_odd_values_arrive_exactly_and_its_placeholders_never_do(node,
             node.sql(f"INSERT INTO expected (id, v{n}) VALUES ({n}, {value})")
     topic.send(*events)
     options = f"{topic.options}, envelope = 'debezium', on_error = 'skip', encodings = '{', '.join(encodings)}'"
+    options += "" if has_schemas else ", keeps_nulls = true"
     node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({options})")
     expect_rows(node, f"SELECT position LIKE '0:{len(edges)}' FROM system.sources", [(True,)])
     reasons = [reason for (reason,) in node.sql("SELECT reason FROM system.rejected_records")]

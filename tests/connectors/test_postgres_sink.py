@@ -643,3 +643,14 @@ def test_a_key_may_be_a_box_and_two_that_are_equal_there_are_still_noticed(node,
     wait_delivered(node)
     node.sql("UPDATE t SET n = n + 10")
     assert delivered(node, server, "n") == [(13,), (21,), (22,)]
+
+
+@pytest.mark.parametrize("change", ["DROP a, ADD a BIGINT", "RENAME a TO c; ALTER TABLE t RENAME b TO a"])
+def test_it_is_filled_again_if_another_column_has_taken_the_name_of_one_of_its_own(node, server, change):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)")
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)")
+    create(node, server)
+    assert delivered(node, server, "id, a") == [(1, 1)]
+    server.sql(f"ALTER TABLE t {change}")
+    node.sql("INSERT INTO t VALUES (2, 2)")
+    assert delivered(node, server, "id, a") == [(1, 1), (2, 2)]

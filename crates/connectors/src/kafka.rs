@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use openssl::x509::X509;
 use parking_lot::Mutex;
 use rdkafka::client::Client;
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
@@ -66,6 +67,7 @@ impl Envelope {
 struct Topic {
     name: String,
     config: ClientConfig,
+    trusts_system: bool,
     context: Context,
 }
 
@@ -127,11 +129,15 @@ impl Topic {
             (true, true) => "sasl_ssl",
         };
         config.set("security.protocol", protocol);
-        Ok(Self { name: name.into(), config, context: Context::default() })
+        let trusts_system = uses_tls && options.get("tls_ca").is_none();
+        Ok(Self { name: name.into(), config, trusts_system, context: Context::default() })
     }
 
     fn client<T: FromClientConfigAndContext<Context>>(&self, settings: &[(&str, &str)]) -> Result<T> {
         let mut config = self.config.clone();
+        if let Some(authorities) = self.trusts_system.then(system_authorities).filter(|pem| !pem.is_empty()) {
+            config.set("ssl.ca.pem", authorities);
+        }
         settings.iter().for_each(|(setting, value)| _ = config.set(*setting, *value));
         config.create_with_context(self.context.clone()).map_err(|error| match error {
             // Its own text has the value, which may be secret.
@@ -199,6 +205,12 @@ impl Topic {
         };
         Error::new(UNREACHABLE, format!("Kafka failed, for topic \"{}\": {error}{cause}", self.name)).with_hint(hint)
     }
+}
+
+/// In PEM. OpenSSL is linked in, and would look for them where it was built.
+fn system_authorities() -> String {
+    let pem = |der: &[u8]| String::from_utf8(X509::from_der(der).ok()?.to_pem().ok()?).ok();
+    rustls_native_certs::load_native_certs().certs.iter().filter_map(|root| pem(root)).collect()
 }
 
 /// The library connects again by itself, and some request fails if it can't. The group is not needed.

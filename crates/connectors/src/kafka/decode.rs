@@ -95,6 +95,8 @@ pub struct Rules {
     pub keeps_nulls: bool,
     /// Whether a message's key must be its row's primary key.
     pub checks_keys: bool,
+    /// Whether two spellings of one key could be in two partitions.
+    pub doubts_spellings: bool,
 }
 
 pub struct Decoded {
@@ -241,7 +243,7 @@ impl Decoder {
         index: usize,
         rows: &mut Rows,
     ) -> Result<(), Rejection> {
-        let Rules { envelope, syntax, true_nulls, keeps_nulls, checks_keys, .. } = self.rules;
+        let Rules { envelope, syntax, true_nulls, keeps_nulls, checks_keys, doubts_spellings, .. } = self.rules;
         let value = message.value.filter(|value| !value.is_empty());
         if avro.is_some() && value.is_some_and(|value| avro::unframed(value).is_none()) {
             return Err("it does not start with a zero and the number of its schema".into());
@@ -263,6 +265,7 @@ impl Decoder {
         let (diff, mut former_key) = match (&value, envelope, syntax) {
             (None, Envelope::None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
             // Debezium follows each deletion with a tombstone, which matters only once compaction has removed the deletion.
+            // Where keys name no rows, the gap that this leaves has stopped the source.
             (None, Envelope::Debezium, _) if !checks_keys || key == Ok(None) => return Ok(()),
             (None, ..) if !checks_keys => return Err("it deletes by its key, which is not the primary key".into()),
             (None, ..) => (-1, None),
@@ -276,7 +279,8 @@ impl Decoder {
                 is_own = debezium::is_own(&event);
                 let layout = self.layouts.of(*schema, is_own, columns)?;
                 let read = debezium::read(&event, message.had_other_key, true_nulls, layout, columns, &mut row)?;
-                layout.check_defaults(&row, keeps_nulls, columns).map(|()| read)?
+                let is_of_connect = schema.is_some() || event.get("source").is_some();
+                layout.check_defaults(&row, keeps_nulls || !is_of_connect, columns).map(|()| read)?
             }
             (Some((json, schema)), ..) => {
                 let layout = self.layouts.of(*schema, false, columns)?;
@@ -311,7 +315,9 @@ impl Decoder {
         // The key fills what the row lacks of the primary key, and must agree with the rest.
         let mut named = None;
         let is_lacking = columns.message_key.iter().any(|&column| row[column].text().is_none());
-        if is_lacking || checks_keys && !columns.message_key.is_empty() && key != Ok(None) {
+        if is_lacking && !checks_keys {
+            return Err("its value lacks the primary key, and its key is declared to be something else".into());
+        } else if is_lacking || checks_keys && !columns.message_key.is_empty() && key != Ok(None) {
             let key = key.as_ref().map(Option::as_ref).transpose();
             let key = key.ok_or("it has no key, and its value lacks the primary key")?.map_err(Rejection::from);
             let key = key.and_then(|key| self.read_key(key, is_own)).map_err(|it| match it.demand {
@@ -319,7 +325,10 @@ impl Decoder {
                 _ => it,
             })?;
             self.columns.complete_key(&mut row, &key);
-            named = Some(key).filter(|_| checks_keys);
+            if doubts_spellings && !is_own {
+                check_spelling(&key, &self.columns)?;
+            }
+            named = Some(key);
         }
         self.localize(&mut row)?;
         for other in former_key.iter_mut().chain(&mut named) {
@@ -379,6 +388,26 @@ impl Decoder {
         }
         Ok(row)
     }
+}
+
+/// Producers choose a partition by a key's bytes. So where a type has several spellings of a value, only one can be trusted.
+fn check_spelling(key: &Row, columns: &Columns) -> Result<(), Rejection> {
+    let unusual = columns.message_key.iter().find_map(|&column| {
+        let is_usual = |text: &str| match columns.item_type(column) {
+            SqlType::Citext => text.to_lowercase() == text,
+            SqlType::Numeric => !(text.contains('.') && text.ends_with('0')),
+            _ => true,
+        };
+        key[column].text().filter(|text| !is_usual(text)).map(|text| (columns.table.schema.field(column).name(), text))
+    });
+    let Some((name, text)) = unusual else { return Ok(()) };
+    let demand = format!(
+        "Create the source with \"{name}\" as TEXT, so that each spelling is a row of its own. Or, if no key ever changes only \
+        its spelling, or all spellings of a key go to one partition, {}.",
+        columns.setting("one_spelling = true")
+    );
+    let reason = format!("its key has {text:.100}, which another partition may have in another spelling");
+    Err(Rejection { reason, demand: Some(demand) })
 }
 
 fn other_key(reason: &str, columns: &Columns) -> Rejection {

@@ -228,9 +228,10 @@ impl<'a> Source<'a> {
     /// Stops the source, or gives what to record, if `stretch` lacks an offset that may have held a deletion.
     fn compacted_gap(&mut self, number: i32, stretch: &Stretch) -> Result<Option<Rejected>, Failure> {
         let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
-        let Some(life) = self.tombstone_life.filter(|life| partition.has_been_behind_for(*life)) else {
-            return Ok(None);
-        };
+        // A message that names no row by its key may be removed at once, for the sake of one that says less, or is of another row.
+        let has_other_keys = !self.settings.rules.checks_keys;
+        let life = self.tombstone_life.map(|life| if has_other_keys { Duration::ZERO } else { life });
+        let Some(life) = life.filter(|life| partition.has_been_behind_for(*life)) else { return Ok(None) };
         let offsets = stretch.messages.iter().map(|message| message.offset).chain([stretch.next_offset]);
         let Some((missing, _)) = (partition.next_offset()..).zip(offsets).find(|(due, offset)| due != offset) else {
             return Ok(None);
@@ -239,17 +240,25 @@ impl<'a> Source<'a> {
         if self.unreached.iter().any(|(when, ends)| !is_older(*when, life) && was_unwritten(ends)) {
             return Ok(None);
         }
+        let (why, remedy) = if has_other_keys {
+            let remedy = "Create the source again, with the columns of the messages' keys as its primary key.";
+            ("the messages' keys are not the primary key".to_owned(), remedy)
+        } else {
+            let remedy = "Drop the source, and create it again. If the user may not describe the topic's settings, \
+                SET (delete_retention_ms = N) to its own instead.";
+            (
+                format!("the source has been behind for more than delete.retention.ms, which is {}", life.as_millis()),
+                remedy,
+            )
+        };
         let reason = format!(
-            "compaction may have removed deletions from offset {missing} of partition {number} of topic \"{}\" on, since \
-            the source has been behind for more than delete.retention.ms, which is {}",
+            "compaction may have removed deletions from offset {missing} of partition {number} of topic \"{}\" on, since {why}",
             self.settings.topic.name,
-            life.as_millis()
         );
         if self.settings.stops_on_gap {
-            return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(
-                "Drop the source, and create it again. To go on, perhaps with rows that were deleted, SET (on_gap = 'skip') \
-                and RESUME it. If the user may not describe the topic's settings, SET (delete_retention_ms = N) to its own.",
-            )));
+            return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(format!(
+                "{remedy} To go on, perhaps with rows that were deleted, SET (on_gap = 'skip') and RESUME the source."
+            ))));
         }
         partition.was_complete_at(SystemTime::now());
         Ok(Some(Rejected { position: format!("{number}:{missing}"), bytes: Vec::new(), reason }))

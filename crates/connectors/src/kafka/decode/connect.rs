@@ -2,7 +2,7 @@
 //!
 //! One comes around a message in JSON, or is made from Avro's. Its marks mean the same in every format and envelope.
 //! Unless they are told not to, Connect's converters write an optional field's default in place of its NULL. So that value is
-//! stored only once it is declared to be true.
+//! stored only once it is declared to be true. In an event without a schema, it could be any value.
 
 use std::collections::HashMap;
 
@@ -134,8 +134,10 @@ impl Layout {
             }
             layout.spellings.push(if to.item().is_some() { Spelling::Array(spelling.into()) } else { spelling });
             let is_in_key = table.kind == Kind::UpsertTable && columns.primary_key.contains(&column);
-            let may_be_null = field.optional && table.schema.field(column).is_nullable() && !is_in_key;
-            if let Some(default) = field.default.as_ref().filter(|_| may_be_null && columns.is_filled(column)) {
+            let may_be_null = table.schema.field(column).is_nullable() && !is_in_key && columns.is_filled(column);
+            if may_be_null && is_debezium && row.r#type.is_empty() {
+                layout.defaults.push((column, None));
+            } else if let Some(default) = field.default.as_ref().filter(|_| may_be_null && field.optional) {
                 let default = serde_json::from_str(default.get()).ok().filter(|_| !field.is_default_encoded);
                 let text = default.and_then(|it| layout.spellings[column].text(it).ok()?);
                 layout.defaults.push((column, text.map(String::from)));

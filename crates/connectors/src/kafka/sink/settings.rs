@@ -53,6 +53,17 @@ impl Settings {
             transaction_seconds,
         })
     }
+
+    /// Fails unless the last message of each key says all that there is to know of it.
+    pub fn check_compactable(&self) -> Result<()> {
+        let lacked = match self.envelope {
+            Envelope::None if !self.appends => "envelope = 'upsert' or 'debezium'",
+            _ if self.key.is_empty() => "the option key",
+            _ => return Ok(()),
+        };
+        Err(invalid(format!("topic \"{}\" is compacted, so the sink needs {lacked}", self.topic.name))
+            .with_hint("Create the sink with that, or give the topic cleanup.policy=delete."))
+    }
 }
 
 /// The key by which consumers keep rows, if the envelope has them do so.

@@ -17,7 +17,6 @@ use crate::kafka::encode::{Objects, put_change, put_event};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::progress::{self, Entry};
 use crate::kafka::{Context, Envelope, FIRST_WAIT, Reports, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
-use crate::options::invalid;
 use crate::sink::pairs::{Pair, Pairs};
 use crate::sink::{Delivered, Identity, RETRACTED, Step, diffs};
 use crate::verify::tally::Difference;
@@ -73,11 +72,8 @@ impl Writer {
         let partitions = partitions
             .or_else(|error| if error.sqlstate == UNREACHABLE { Err(error) } else { Ok(inquiry.describe()?.1) })?;
         let of_topic = inquiry.settings()?;
-        if settings.key.is_empty() && of_topic.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
-            return Err(invalid(format!(
-                "topic \"{}\" is compacted, so the sink needs the option key",
-                settings.topic.name
-            )));
+        if of_topic.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
+            settings.check_compactable()?;
         }
         let topic_bytes = of_topic.get("max.message.bytes").and_then(|bytes| bytes.parse::<u64>().ok());
         let message_bytes = topic_bytes.unwrap_or(0).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sql::{Connector, Error, Kind, Relation, Result, Rounding, SqlState, SqlType};
 
+use super::check::FIRST_PARTITIONS;
 use super::start;
 use crate::kafka::decode::avro::Registry;
 use crate::kafka::decode::{Encodings, Metadata, Rules, Syntax, TrueNulls};
@@ -11,7 +12,7 @@ use crate::kafka::{self, Envelope, Topic, invalid};
 use crate::options::Options;
 
 const OPTIONS: &str = "registry registry_user registry_password delimiter round on_error on_gap \
-    encodings decimals replica_identity short_arrays keeps_nulls message_key partitions delete_retention_ms";
+    encodings decimals replica_identity short_arrays keeps_nulls message_key one_spelling partitions delete_retention_ms";
 pub const METADATA: [(&str, Metadata); 6] = [
     ("value_column", Metadata::Value),
     ("headers_column", Metadata::Headers),
@@ -87,7 +88,9 @@ pub fn rules_of(options: &Options, table: &Relation, source: &Connector) -> Resu
     let is_full = options.one_of("replica_identity", &["default", "full"])? == Some("full");
     let short_arrays = options.flag("short_arrays")?.then_some(TrueNulls::ShortArrays);
     let has_other_keys = options.one_of("message_key", &["primary", "other"])? == Some("other");
-    Ok(Rules {
+    let first_partitions = source.notes.get(FIRST_PARTITIONS).and_then(|count| count.parse::<i32>().ok());
+    let has_several_partitions = first_partitions.max(options.number("partitions")?) > Some(1);
+    let mut rules = Rules {
         source: source.name.clone(),
         history: source.column_history()?,
         keeps_nulls: options.flag("keeps_nulls")?,
@@ -98,7 +101,10 @@ pub fn rules_of(options: &Options, table: &Relation, source: &Connector) -> Resu
         encodings: Encodings::parse(options.get("encodings").unwrap_or_default(), has_text_decimals, table)?,
         true_nulls: short_arrays.or(is_full.then_some(TrueNulls::FullIdentity)),
         checks_keys: !has_other_keys && envelope != Envelope::None,
-    })
+        doubts_spellings: !options.flag("one_spelling")? && has_several_partitions,
+    };
+    rules.doubts_spellings &= !rules.is_keyed_by(Metadata::Partition, table);
+    Ok(rules)
 }
 
 fn metadata(options: &Options, table: &Relation) -> Result<Vec<(Metadata, usize)>> {

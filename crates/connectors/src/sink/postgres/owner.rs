@@ -2,7 +2,7 @@
 //!
 //! A sink gets a table only if that is empty and nobody's, or if the sink has been told to replace just that table.
 //!
-//! After the writer's name come a digest of the table's files and its [`Contents`], as of the last commit. So a later writer
+//! After the writer's name come a digest of the table's files and columns, and its [`Contents`], as of the last commit. So a later writer
 //! tells a `TRUNCATE` or an `ALTER` that rounds from a `VACUUM FULL` or a new partition. They have no columns of their own, since the
 //! first release's table lacks those, and only its owner could add them.
 
@@ -29,7 +29,8 @@ pub struct Ownership {
     /// The condition that it, and each of its partitions, has the file that it had. `TRUNCATE` gives them others.
     has_same_files: String,
     has_same_columns: String,
-    files_digest: String,
+    /// Of both. A column that is dropped and added again loses its values in the same files.
+    layout_digest: String,
     /// With the open transaction's changes.
     pub contents: Contents,
     /// Names this connection, and no other.
@@ -58,7 +59,7 @@ pub struct Owner {
     pub sink: Identity,
     name: String,
     writer: String,
-    /// With the digest of the files.
+    /// With the digest of the files and columns.
     contents: Option<(String, Contents)>,
     /// `None` until its snapshot has committed.
     time: Option<Time>,
@@ -83,7 +84,7 @@ impl Ownership {
             destination,
             has_same_files,
             has_same_columns: target.has_same_columns.clone(),
-            files_digest: now.get(0),
+            layout_digest: format!("{}{}", now.get::<_, &str>(0), target.columns_digest),
             contents: Contents::default(),
             writer,
         })
@@ -201,7 +202,7 @@ impl Ownership {
     async fn finds_all_rows(&mut self, client: &Client, owner: &Owner, measure: &str, replaces: bool) -> Result<bool> {
         let seems_emptied = self.may_have_been_emptied(client).await?;
         self.contents = match &owner.contents {
-            Some((digest, contents)) if *digest == self.files_digest && !seems_emptied && !replaces => *contents,
+            Some((digest, contents)) if *digest == self.layout_digest && !seems_emptied && !replaces => *contents,
             _ => Contents::measure(client, measure).await?,
         };
         let Some((_, written)) = owner.contents else { return Ok(!seems_emptied) };
@@ -231,10 +232,10 @@ impl Ownership {
 
     /// Changes one row, unless this writer has been replaced, or the table has.
     pub fn advance(&self, time: Time) -> String {
-        let Self { progress, destination, has_same_files, has_same_columns, writer, files_digest, .. } = self;
+        let Self { progress, destination, has_same_files, has_same_columns, writer, layout_digest, .. } = self;
         let Contents { rows, checksum } = self.contents;
         format!(
-            "UPDATE {progress} SET time = {}, writer = '{writer},{files_digest},{rows},{checksum}'
+            "UPDATE {progress} SET time = {}, writer = '{writer},{layout_digest},{rows},{checksum}'
                 WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files} AND {has_same_columns}",
             time.0
         )

@@ -47,6 +47,7 @@ pub struct Target {
     pub columns: Vec<Column>,
     /// The condition that it still has just these.
     pub has_same_columns: String,
+    pub columns_digest: String,
 }
 
 pub struct Column {
@@ -98,6 +99,7 @@ impl Target {
             identity: found.get(3),
             columns: columns.collect(),
             has_same_columns,
+            columns_digest: now.get(0),
         })
     }
 
