@@ -5,6 +5,7 @@ import threading
 import pyarrow as pa
 import pytest
 from harness import Subscriber, deltrie, eventually
+from harness.clients import expect_status
 from harness.postgres_sink import create, delivered, server  # noqa: F401
 from harness.times import SLOW
 from psycopg import errors
@@ -70,6 +71,19 @@ def test_a_pause_ends_the_reads_and_subscriptions_that_wait_for_a_lagging_view_a
                 assert not subscriber.next()
     eventually(lambda: cluster[0].sql("SELECT state, stored_bytes, lag_ms FROM system.views") == [("paused", 0, None)])
     db.execute("TRUNCATE t")
+
+
+def test_a_subscriber_is_told_to_start_over_once_a_replacement_has_resumed_its_view(cluster, db):
+    view = "MATERIALIZED VIEW v WITH (retain = '1 hour') AS SELECT {} AS n FROM t"
+    db.execute(f"CREATE TABLE t (a INT); CREATE {view.format('count(*)')}")
+    with Subscriber(cluster[0], "TABLE v") as subscriber:
+        subscriber.next()
+    db.execute(PAUSE)
+    db.execute(f"CREATE OR REPLACE {view.format('count(*) + 1')}")
+    with expect_status("OUT_OF_RANGE", "snapshot"):
+        Subscriber(cluster[0], "TABLE v", after=subscriber.token).next()
+    with Subscriber(cluster[0], "TABLE v") as subscriber:
+        assert subscriber.next() == {(1,): 1}
 
 
 def test_a_pause_is_part_of_its_transaction_and_only_for_the_owner_of_a_materialized_view(start_cluster):

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
-use repr::{HashRange, Time};
+use repr::{HashRange, StagedSpan, StagedSpans, Time};
 use trace::{Column, Read, Schema, Snapshot, Updates};
 
 use crate::failing_row::{self, FailingRow, StoredColumn};
@@ -32,6 +32,8 @@ pub struct Reader {
     pub frontier: Time,
     pub(crate) errors: Vec<Errors>,
     pub(crate) failure: Option<String>,
+    /// Whether it can have changes between two ticks. See [`Reader::at_ticks`].
+    pub follows_the_clock: bool,
 }
 
 /// One arrangement's error rows, with their history.
@@ -79,6 +81,19 @@ pub struct HotKey {
 }
 
 impl Reader {
+    /// The same reader, but each change later than `after`, to rows or to errors, is at the next of `ticks`.
+    ///
+    /// A view of the clock that keeps up changes only at ticks. One that catches up knows no ticks, and changes whenever a row
+    /// falls due. Read this way, both have the same changes.
+    pub fn at_ticks(mut self, after: Time, ticks: &[Time]) -> Reader {
+        let starts = [after].into_iter().chain(ticks.iter().copied());
+        let spans = StagedSpans::from_iter(starts.zip(ticks).map(|(after, &until)| StagedSpan { after, until }));
+        let rows = [&mut self.rows.home].into_iter().chain(&mut self.rows.spread);
+        let errors = self.errors.iter_mut().map(|errors| &mut errors.rows);
+        rows.chain(errors).for_each(|spine| spine.set_staged(spans.clone()));
+        self
+    }
+
     /// The updates that `read` asks for. At any one time a row is on one worker, and is given once.
     pub fn read(&self, read: Read) -> impl Iterator<Item = trace::Result<Updates>> + use<> {
         self.rows.read(read)

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use repr::{ArrangementId, HashRanges, PAUSED_MARK, Time};
-use trace::{Batch, CompactionMode, Fuel, Schema, Snapshot, Spine, SpineStats};
+use trace::{Batch, CompactionMode, Fuel, Read, Schema, Snapshot, Spine, SpineStats};
 
 use crate::backfills::Backfills;
 use crate::fault::{Fault, Result};
@@ -217,6 +217,17 @@ impl Shards {
         self.spines.iter().all(|spine| spine.since() <= time)
     }
 
+    /// Whether it is as if no tick later than `time` had ever begun.
+    pub fn has_nothing_after(&self, time: Time) -> bool {
+        let later = Read { sees_staged: true, ..Read::changes(time, Time::MAX) };
+        self.spines_and_caches().all(|spine| spine.since() <= time && spine.snapshot().stored_updates(&later) == 0)
+            && self.pending.is_empty()
+            && self.readable_since <= time
+            && self.frontier() <= Some(time)
+            && !self.hot.moves_in(time, Time(Time::MAX.0 - 1))
+            && self.staged().all().iter().all(|span| span.until <= time || span.until == Time::MAX)
+    }
+
     pub fn spines(&self) -> impl Iterator<Item = (Part, &Spine)> {
         (0..).map(Part).zip(&self.spines)
     }
@@ -395,8 +406,9 @@ impl Arrangements {
                 self.reset(id);
             }
             let shards = self.shards.get_mut(&id).expect("it has been added");
-            shards.retain_ms = arrangement.retain_ms;
-            shards.retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
+            // None of a paused view's times can be read, so it has no claim on its inputs' history.
+            shards.retain_ms = if plan.is_paused(id) { 0 } else { arrangement.retain_ms };
+            shards.retains_ticks = shards.retain_ms > 0 && plan.follows_the_clock(id);
             if shards.retains_ticks {
                 self.retained_ticks_ms = self.retained_ticks_ms.max(shards.retain_ms);
             }

@@ -3,6 +3,9 @@
 //! Once all workers say that a tick is done, each view that does not lag equals its definition
 //! over the tables, at every time from its `since` to that tick. Entering a generation restores that
 //! for the last committed time, whatever was under way. A view that has lost key hashes lags until they are rebuilt.
+//!
+//! Updates, frontiers and hot keys can be taken back to that time, but history that has been given up can't. So no `since` ever
+//! passes the last committed time.
 
 mod background;
 mod derive;
@@ -203,6 +206,9 @@ impl Worker {
             }
         }
         self.recovery = Recovery::begin(start, &self.loaded, &mut self.arrangements);
+        for (id, shards) in self.arrangements.iter() {
+            assert!(shards.has_nothing_after(start), "{id} keeps something of a tick after {start}");
+        }
     }
 
     /// Tells it, before `enter`, of some committed ticks that it may have missed, in order. Views of the clock then need
@@ -235,7 +241,7 @@ impl Worker {
             self.arrangements.get_mut(spine.table()).filter(|_| self.plan.saved_schema(spine).is_some())
         {
             missing.ranges().iter().for_each(|&range| shards.inherit(spine.part(), batch.slice(range)));
-            shards.set_since(since.min(self.time));
+            shards.set_since(since);
         }
     }
 
@@ -285,6 +291,7 @@ impl Worker {
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
         self.lagging.follow(self.hold.target, &self.arrangements);
         self.arrangements.note_tick(time);
+        shedding::give_up_history(time, &mut self.arrangements);
         if time.0 < self.tidied.0.saturating_add(self.tuning.tidy_ms) && self.compaction_mode == CompactionMode::Time {
             return self.arrangements.commit_changed(time);
         }
@@ -406,9 +413,13 @@ impl Worker {
         if let Some(step) = self.arrangements.pay_for_builds(self.compaction_mode) {
             return Ok(step == MergeStep::Moved);
         }
-        let was_rebuilding = background.is_rebuilding();
+        let (was_rebuilding, rounds_before) = (background.is_rebuilding(), background.rounds().count());
         let costly = &mut self.backlogs.costly_here;
         let moved = background.step(self.tuning.clock, foreground.is_some(), costly, &mut self.arrangements, links)?;
+        if was_rebuilding && background.rounds().count() < rounds_before {
+            // What is made from the view may have been restored further than it was, and have waited for its errors.
+            self.advanced = Advanced::Any;
+        }
         if was_rebuilding && !background.is_rebuilding() {
             self.events.push_back(Event::Rebuilt);
         }

@@ -1,12 +1,12 @@
 //! What a rebuild costs and holds up, and which keys are spread by one or by their bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::DataType;
-use dataflow::local::LocalExchange;
+use dataflow::local::{LocalCluster, LocalExchange};
 use dataflow::{Event, Input, Plan, Reducer, Routes, SpineId, Step, Worker};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, lit};
@@ -232,5 +232,19 @@ fn the_history_since_a_checkpoint_is_let_go_only_if_that_frees_much() {
         }
         let can_follow = |worker: &Worker| worker.image(cluster.time).unwrap().can_follow(saved);
         assert!(cluster.workers.iter().all(|worker| can_follow(worker) != replaces_rows), "{replaces_rows}");
+    }
+}
+
+#[test]
+fn a_table_keeps_history_for_a_retained_view_only_while_that_is_not_paused() {
+    let mut plan = table(DataType::Int64);
+    let view = plan.derive(plan.get(TABLE).unwrap().project([1, 0]).unwrap(), 1, None).unwrap();
+    plan.retain(view, 5_000);
+    let mut cluster = LocalCluster::new(1, Arc::default(), Time::MIN).unwrap();
+    for (paused, time, since) in [(None, 10_000, 5_000), (Some(view), 11_000, 11_000), (None, 20_000, 15_000)] {
+        plan.set_pace(BTreeSet::from_iter(paused), BTreeSet::new());
+        cluster.set_plan(&Arc::new(plan.clone()));
+        cluster.tick(Time(time), Vec::new()).unwrap();
+        assert_eq!(cluster.workers()[0].reader(TABLE).unwrap().since, Time(since));
     }
 }

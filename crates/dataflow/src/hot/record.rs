@@ -32,7 +32,7 @@ pub(crate) fn changes(hot: &HotKeys, time: Time) -> Updates {
 /// The splits that decide where rows are from the record's `since` to `time`.
 pub(crate) fn read(record: &Snapshot, time: Time) -> Result<HotKeys> {
     let mut ends = BTreeMap::new();
-    for updates in record.read(Read::history(record.since().min(time), time)) {
+    for updates in record.read(Read::history(record.since(), time)) {
         let updates = updates?;
         let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
         for (row, &diff) in updates.diffs.iter().enumerate() {

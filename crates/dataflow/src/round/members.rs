@@ -238,7 +238,8 @@ impl Members {
                 .map(Shards::since)
                 .fold(shards.since(), Time::max),
         };
-        Some(Span { lower, floor: floor.min(upper), upper })
+        assert!(floor <= upper, "{id} would be computed through {upper}, and has no history before {floor}");
+        Some(Span { lower, floor, upper })
     }
 
     /// Does a `step` for a member, and contains its fault. A view's is also ended if it needs too much memory, so what it

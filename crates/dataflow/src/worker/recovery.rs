@@ -16,7 +16,7 @@ use trace::Batch;
 
 use super::lagging::LaggingHolds;
 use crate::backfills::Reach;
-use crate::fault::Result;
+use crate::fault::{Fault, Result};
 use crate::hot;
 use crate::layout::{Assembly, Fallback, Holdings, Layout};
 use crate::part::Part;
@@ -119,9 +119,11 @@ impl Recovery {
         stage_summary.saved_times = holds.0;
         for (id, shards) in arrangements.iter() {
             let offers = self.offers.get(&id).map_or(&[][..], Vec::as_slice);
-            stage_summary
-                .latest_since
-                .insert(id, offers.iter().map(|offer| offer.since).fold(shards.since(), Time::max));
+            let latest = offers.iter().map(|offer| offer.since).fold(shards.since(), Time::max);
+            if latest > start {
+                return Err(Fault(format!("{id} was saved as of {latest}, and only {start} is committed")));
+            }
+            stage_summary.latest_since.insert(id, latest);
             if !shards.program.is_table() {
                 let kept = self.kept.get(&id).cloned().into_iter().collect();
                 let offered = offers.iter().map(|offer| (offer.layout.clone(), offer.key_hashes.clone())).collect();

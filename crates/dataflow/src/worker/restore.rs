@@ -108,7 +108,7 @@ impl Worker {
                 }
                 None => {
                     batches.into_iter().for_each(|(part, batch)| self.arrangements[id].inherit(part, batch));
-                    self.arrangements[id].set_since(own_since.min(self.time));
+                    self.arrangements[id].set_since(own_since);
                 }
             }
         }

@@ -298,12 +298,6 @@ impl Shed {
     /// Puts off, or brings forward, the next attempts. Comes once the tick after `previous` has taken in the stage summary's
     /// faults.
     pub fn hear(&mut self, stage_summary: &StageSummary, previous: Time, plan: &Plan, arrangements: &mut Arrangements) {
-        for id in Vec::from_iter(arrangements.outside_the_tick().map(|(id, _)| id)) {
-            if has_failed(id, arrangements) {
-                // Reads of these times fail anyway.
-                arrangements[id].set_since(previous);
-            }
-        }
         for (&id, attempt) in &mut self.attempts {
             if has_failed(id, arrangements) && stage_summary.might_fit.contains(&id) {
                 arrangements[id].view_state = ViewState::Failed { retry: previous };
@@ -333,6 +327,12 @@ impl Shed {
             self.attempts.insert(id, Attempt { not_before, tried, live_bytes: live_bytes(arrangements), table_rows });
         }
     }
+}
+
+/// Has the failed views give up their history before the `committed` time. Reads of those times fail anyway.
+pub(super) fn give_up_history(committed: Time, arrangements: &mut Arrangements) {
+    let failed = arrangements.outside_the_tick().map(|(id, _)| id).filter(|id| has_failed(*id, arrangements));
+    Vec::from_iter(failed).into_iter().for_each(|id| arrangements[id].set_since(committed));
 }
 
 fn has_failed(view: ArrangementId, arrangements: &Arrangements) -> bool {

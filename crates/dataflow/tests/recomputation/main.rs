@@ -284,3 +284,14 @@ fn views_that_keep_long_texts_equal_recomputation_through_failures_and_hot_keys(
         run_with(TEXT_VIEWS, Weather { failures: true, absences: true, new_views: true, tuning });
     }
 }
+
+#[test]
+fn views_and_their_changes_are_right_at_every_readable_time_whatever_meets_whatever() {
+    let mut seen = Seen::default();
+    for seed in seeds(100) {
+        println!("seed {seed}");
+        Simulation::run_extreme(seed, &mut seen);
+    }
+    println!("{seen:?}");
+    assert!(seen.errors > 0 && seen.emptied > 0 && seen.paused > 0 && seen.published > 0 && seen.between_ticks > 0);
+}

@@ -2,6 +2,7 @@
 
 mod absences;
 mod checkpoints;
+mod extremes;
 mod shortages;
 mod storms;
 mod tails;
@@ -34,7 +35,7 @@ const SHAPES: &[(&[u32], &[u32])] = &[
     (&[2, 1, 2], &[3, 1, 1, 2]),
     (&[2, 2, 2], &[1; 8]),
 ];
-/// How far `since` lags the committed time.
+/// How far `since` usually lags the committed time.
 const HISTORY_MS: u64 = 400;
 const SHARDS: usize = 12;
 /// Far more than any tick takes. Workers that disagree on a stage would otherwise wait for each other for ever.
@@ -83,12 +84,18 @@ pub struct Seen {
     pub emptied: usize,
     /// Those that found one paused.
     pub paused: usize,
+    /// Staged writes that took effect.
+    pub published: usize,
+    /// Reads of changes that found some between two ticks.
+    pub between_ticks: usize,
 }
 
 struct Tick {
     world: World,
     done: usize,
     batches: Vec<(SpineId, Batch)>,
+    /// Whether it publishes a staged write. No later tick opens until it has committed.
+    publishes: bool,
 }
 
 pub struct Simulation<'a> {
@@ -117,6 +124,7 @@ pub struct Simulation<'a> {
     clock: u64,
     /// `None` if memory never runs short.
     memory: Option<Arc<shortages::Fickle>>,
+    extremes: extremes::Extremes,
 }
 
 impl<'a> Simulation<'a> {
@@ -142,18 +150,22 @@ impl<'a> Simulation<'a> {
             tails: tails::Tails::new(seed),
             clock: 0,
             memory: None,
+            extremes: Default::default(),
         };
         run.replan();
         run
     }
 
     pub fn run(seed: u64, weather: Weather, definitions: &'static [View], ticks: usize, seen: &'a mut Seen) {
-        let mut run = Simulation::new(seed, weather, definitions, seen);
-        run.new_generation();
-        while run.committed.len() <= ticks {
-            run.act();
+        Simulation::new(seed, weather, definitions, seen).run_for(ticks);
+    }
+
+    fn run_for(&mut self, ticks: usize) {
+        self.new_generation();
+        while self.committed.len() <= ticks {
+            self.act();
         }
-        run.check_caught_up();
+        self.check_caught_up();
     }
 
     fn check_caught_up(&mut self) {
@@ -171,7 +183,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn since(&self) -> Time {
-        Time(self.time().0.saturating_sub(HISTORY_MS))
+        Time(self.time().0.saturating_sub(self.extremes.history_ms))
     }
 
     fn act(&mut self) {
@@ -181,15 +193,18 @@ impl<'a> Simulation<'a> {
         self.acts_since_commit += 1;
         assert!(self.acts_since_commit < MAX_ACTS_A_COMMIT, "stuck");
         let ready = self.loading == 0;
+        let may_open = self.uncommitted.len() < 2 && !self.uncommitted.iter().any(|tick| tick.publishes);
         match self.random.random_range(0..100) {
-            0 if self.weather.failures && self.random.random_bool(0.15) => self.new_generation(),
-            1..30 if ready && self.uncommitted.len() < 2 => self.open(),
+            0 if self.weather.failures && self.random.random_bool(self.extremes.failure_odds) => self.new_generation(),
+            1..30 if ready && may_open => self.open(),
             30..60 => self.commit(),
             60..70 if ready => {
                 let view = *self.views.keys().choose(&mut self.random).unwrap();
                 let recent = self.committed.iter().rev().take(6).choose(&mut self.random).unwrap();
                 self.check(view, Time(recent.now as u64));
             }
+            70..75 if ready && self.extremes.reads_history => self.check_history(),
+            90.. if ready && self.extremes.saves_shards_apart => self.save_some_shards(),
             _ => {
                 let first = self.random.random_range(0..self.workers.len());
                 for worker in (first..self.workers.len()).take(self.random.random_range(1..8)) {
@@ -210,6 +225,7 @@ impl<'a> Simulation<'a> {
 
     fn step(&mut self, worker: usize) -> Step {
         self.run_short(worker);
+        self.press(worker);
         let step = self.workers[worker].step();
         while let Some(event) = self.workers[worker].poll() {
             let at = |time: Time| self.uncommitted.iter().position(|tick| tick.world.now as u64 == time.0).unwrap();
@@ -255,8 +271,11 @@ impl<'a> Simulation<'a> {
         }
         self.send_tails();
         self.seen.lagging += self.workers[0].stats().iter().filter(|stats| stats.lagging).count();
-        if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
+        let replans = self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7);
+        if replans {
             self.replan();
+        }
+        if self.tend_staged_spans(tick.publishes) || replans {
             self.workers.iter_mut().for_each(|worker| worker.set_plan(self.plan.clone()));
         }
     }
@@ -349,7 +368,7 @@ impl<'a> Simulation<'a> {
         let mut world = self.uncommitted.back().map(|tick| &tick.world).or(self.committed.last()).unwrap().clone();
         world.now = self.clock as i64;
         let mut inputs = vec![Vec::new(); self.workers.len()];
-        if let Some(retractions) = self.emptying(&mut world) {
+        if let Some(retractions) = world.staged_facts.is_none().then(|| self.emptying(&mut world)).flatten() {
             inputs[0] = retractions;
             producers = &[];
         }
@@ -366,7 +385,8 @@ impl<'a> Simulation<'a> {
             }
         }
         self.workers.iter_mut().zip(inputs).for_each(|(worker, inputs)| worker.open(Time(self.clock), inputs));
-        self.uncommitted.push_back(Tick { world, done: 0, batches: Vec::new() });
+        let publishes = self.perhaps_publish(&mut world);
+        self.uncommitted.push_back(Tick { world, done: 0, batches: Vec::new(), publishes });
     }
 
     fn write(&mut self, table: ArrangementId, world: &mut World) -> (Row, i64) {
@@ -379,7 +399,8 @@ impl<'a> Simulation<'a> {
             *world.events.entry(row.clone()).or_default() += diff.abs();
             return (row, diff.abs());
         }
-        let rows = if table == FACTS { &mut world.facts } else { &mut world.bounds };
+        let facts = world.staged_facts.as_mut().unwrap_or(&mut world.facts);
+        let rows = if table == FACTS { facts } else { &mut world.bounds };
         if let Some((old, count)) = rows.iter().choose(&mut self.random).filter(|_| self.random.random_bool(0.4)) {
             (row, diff) = (old.clone(), -count);
         }
@@ -401,7 +422,7 @@ impl<'a> Simulation<'a> {
             return self.plan.is_paused(id);
         }
         let has_history = readers.iter().all(|reader| reader.since <= self.since().max(created));
-        assert!(has_history || self.memory.is_some() || self.drops_unheld_history(), "{name} lost history");
+        assert!(has_history || self.may_lose_history(), "{name} lost history");
         self.seen.lost_histories += usize::from(!has_history);
         if self.memory.is_some() && readers.iter().any(|reader| reader.failure().is_some()) {
             self.seen.emptied += 1;
@@ -413,13 +434,7 @@ impl<'a> Simulation<'a> {
         let mut found = Bag::new();
         for updates in readers.iter().flat_map(|reader| reader.read(Read::contents(time))).map(Result::unwrap) {
             for (at, &count) in updates.diffs.iter().enumerate() {
-                let value =
-                    |column: &ArrayRef| column.is_valid(at).then(|| column.as_primitive::<Int64Type>().value(at));
-                assert_eq!(
-                    found.insert(updates.columns.iter().map(value).collect(), count),
-                    None,
-                    "{name} repeats a row"
-                );
+                assert_eq!(found.insert(row_of(&updates, at), count), None, "{name} repeats a row");
             }
         }
         self.check_lookup(&readers, id, time, &found);
@@ -454,6 +469,11 @@ impl<'a> Simulation<'a> {
         self.seen.spread_in_tables += usize::from(found.len() > 1 && id == FACTS);
         self.seen.gathered += usize::from(readers[0].hot_keys(self.since(), time).homes() != hot.homes());
     }
+}
+
+fn row_of(updates: &Updates, at: usize) -> Row {
+    let value = |column: &ArrayRef| column.is_valid(at).then(|| column.as_primitive::<Int64Type>().value(at));
+    updates.columns.iter().map(value).collect()
 }
 
 fn updates(rows: &[(Row, i64)]) -> Updates {

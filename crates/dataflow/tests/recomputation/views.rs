@@ -1,6 +1,7 @@
 //! Four tables and views that use every operator, each with its answer written in plain Rust.
 
 mod sliced;
+mod stacked;
 mod texts;
 mod winners;
 
@@ -17,6 +18,7 @@ use repr::ArrangementId;
 use trace::{ColumnOrder, Schema};
 
 pub use sliced::SLICED_VIEWS;
+pub use stacked::STACKED_VIEWS;
 pub use texts::TEXT_VIEWS;
 pub use winners::WINNING_VIEWS;
 
@@ -40,6 +42,8 @@ pub struct World {
     pub bounds: Bag,
     pub latest: Bag,
     pub events: Bag,
+    /// What the facts will be once a staged write is published.
+    pub staged_facts: Option<Bag>,
 }
 
 #[derive(Clone, Copy)]

@@ -6,6 +6,9 @@
 //!
 //! A view that is computed again may spread other keys than before, so rows from before and after can't be put together.
 //! A read that meets this starts over, unless it has delivered a row.
+//!
+//! Otherwise what is asked for follows from the committed tables alone, whoever answers. That is why a view of the clock is only
+//! ever read at ticks: between them, its changes depend on whether its owner has kept up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +27,7 @@ use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
 use super::parts::{Attempt, Part};
-use super::protocol::{FETCH, Fetch, Pass, RELAY, Rows, Span, Spines, Subject, Want, homes};
+use super::protocol::{FETCH, Fetch, Pass, RELAY, Rows, Span, Spines, Subject, Want, homes, row_hash};
 use super::relay::{Asked, asked_for};
 use super::ticks;
 use crate::core::LocalTopology;
@@ -57,6 +60,8 @@ const FIRST_ROWS_WAIT: Duration = Duration::from_millis(100);
 const MAX_HELD_BYTES: usize = 2 * STEP_BYTES;
 /// A read asks once to learn the hot keys, and they change only when the view is computed again.
 const MAX_FRESH_STARTS: usize = 8;
+/// These take some 400 kB of a request, and last from a minute to several hours.
+const MAX_TICKS_A_FETCH: u64 = 1 << 16;
 
 /// Owners run ahead of a scan, and what they have sent waits on this node. A crowd of scans would fill it with that.
 pub struct InFlight {
@@ -95,13 +100,22 @@ struct Question {
     arrangement: ArrangementId,
     name: String,
     span: Span,
+    /// See [`Fetch::ticks`].
+    ticks: Vec<Time>,
     want: Want,
 }
 
+impl Question {
+    fn new(arrangement: ArrangementId, name: impl Into<String>, span: Span, want: Want) -> Self {
+        Self { arrangement, name: name.into(), span, ticks: Vec::new(), want }
+    }
+}
+
 /// Whether a read through an index may have failed only because the index is gone, has less history than its relation, or
-/// did not fit in memory.
+/// has been emptied: for memory, or for falling behind.
 pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
-    [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate)
+    [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY, SqlState::new(b"55000")]
+        .contains(&error.sqlstate)
 }
 
 fn interrupted(error: sql::Error) -> sql::Error {
@@ -259,15 +273,34 @@ impl Serving {
     /// Fails unless the owners of its key hashes could give the changes of `scan` over `span`.
     pub(super) async fn check_readable(self: &Arc<Self>, scan: &Scan, span: Span) -> Result<()> {
         let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
-        let question = Question { arrangement, name, span, want: Want::NoErrors };
+        let question = Question::new(arrangement, name, span, Want::NoErrors);
         self.clone().ask_owners(question, self.key_hashes_of(scan)?).try_collect::<Vec<_>>().await.map(drop)
     }
 
     fn gather_as_planned(self: &Arc<Self>, pass: Pass, scan: Arc<Scan>, span: Span) -> SignedStream {
+        let follows_the_clock = || self.core.progress.borrow().catalog.plan().follows_the_clock(scan.arrangement());
+        let Some(mut after) = span.after.filter(|_| scan.has_times() && follows_the_clock()) else {
+            return self.gather_at(Vec::new(), pass, scan, span);
+        };
+        let serving = self.clone();
+        let rows = async_stream::try_stream! {
+            let ticks = serving.ticks_between(after, span.through).await?;
+            for ticks in ticks.chunks(host::scaled(MAX_TICKS_A_FETCH) as usize) {
+                let through = ticks[ticks.len() - 1];
+                for await rows in serving.gather_at(ticks.to_vec(), pass, scan.clone(), Span::changes(after, through)) {
+                    yield rows?;
+                }
+                after = through;
+            }
+        };
+        rows.boxed()
+    }
+
+    fn gather_at(self: &Arc<Self>, ticks: Vec<Time>, pass: Pass, scan: Arc<Scan>, span: Span) -> SignedStream {
         let serving = self.clone();
         let rows = async_stream::try_stream! {
             let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
-            let question = |span, want| Question { arrangement, name: name.clone(), span, want };
+            let question = |span, want| Question { arrangement, name: name.clone(), span, ticks: ticks.clone(), want };
             if !scan.fallible().is_empty() {
                 let errors = match scan.has_times() {
                     true => question(span, Want::NeverErrors),
@@ -346,7 +379,7 @@ impl Serving {
         let Some(layout) = &relation.layout else { return Ok(()) };
         let span = Span::contents(self.core.latest().await?.committed);
         let (arrangement, name) = (layout.arrangement, relation.name.clone());
-        let question = Question { arrangement, name, span, want: Want::Complete };
+        let question = Question::new(arrangement, name, span, Want::Complete);
         let mut built = std::pin::pin!(self.clone().ask_owners(question, HashRanges::all()).try_collect::<Vec<_>>());
         // A view joins the tick only in a tick, and an idle cluster has few of those.
         let mut wait = FIRST_WAKE_AFTER;
@@ -369,7 +402,7 @@ impl Serving {
         let span = Span::contents(time);
         let _hold = self.holds.hold(Some(saved::TABLE), span.through);
         let want = Want::Saved(producer.to_owned());
-        let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
+        let question = Question::new(saved::TABLE, "producers", span, want);
         let answers =
             self.clone().ask_owners(question, only(saved::key_hash(producer))).try_collect::<Vec<_>>().await?;
         Ok(answers
@@ -386,8 +419,7 @@ impl Serving {
     ) -> Result<Option<dataflow::FailingRow>> {
         let Some(layout) = &view.layout else { return Ok(None) };
         let span = Span::contents(time);
-        let question =
-            Question { arrangement: layout.arrangement, name: view.name.clone(), span, want: Want::FailingRow };
+        let question = Question::new(layout.arrangement, &view.name, span, Want::FailingRow);
         let answers =
             self.clone().ask_owners(question, only(dataflow::error_key_hash())).try_collect::<Vec<_>>().await?;
         Ok(answers.into_iter().find_map(|rows| if let Rows::FailingRow(row) = rows { row } else { None }))
@@ -396,7 +428,7 @@ impl Serving {
     /// The number of each producer's last batch as of `time`, which is committed.
     pub(crate) async fn last_numbers(self: &Arc<Self>, time: Time) -> Result<BTreeMap<String, u64>> {
         let (span, want) = (Span::contents(time), Want::LastNumbers);
-        let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };
+        let question = Question::new(saved::TABLE, "producers", span, want);
         let answers = self.clone().ask_owners(question, HashRanges::all()).try_collect::<Vec<_>>().await?;
         let numbers = |rows| if let Rows::LastNumbers(numbers) = rows { numbers } else { Vec::new() };
         Ok(answers.into_iter().flat_map(numbers).collect())
@@ -405,7 +437,7 @@ impl Serving {
     /// The last tick at or before `time`, which is committed.
     pub(super) async fn tick_at(self: &Arc<Self>, time: Time) -> Result<Time> {
         let (span, want) = (Span::contents(time), Want::Tick);
-        let question = Question { arrangement: ticks::TABLE, name: "ticks".into(), span, want };
+        let question = Question::new(ticks::TABLE, "ticks", span, want);
         match self.clone().ask_owners(question, ticks::key_hash().into()).try_next().await? {
             Some(Rows::Tick(tick)) => Ok(tick),
             _ => Err(sql::Error::internal("an owner did not say when the last tick was")),
@@ -418,7 +450,7 @@ impl Serving {
             return Ok(ticks);
         }
         let span = Span::changes(after, through);
-        let question = Question { arrangement: ticks::TABLE, name: "ticks".into(), span, want: Want::Ticks };
+        let question = Question::new(ticks::TABLE, "ticks", span, Want::Ticks);
         let answers = self.clone().ask_owners(question, ticks::key_hash().into());
         answers.map_ok(|rows| if let Rows::Ticks(ticks) = rows { ticks } else { Vec::new() }).try_concat().await
     }
@@ -499,7 +531,7 @@ impl Serving {
         generation: Generation,
         (owner, is_relay): (Address, bool),
         mut attempt: Attempt,
-        Question { arrangement, name, span, want }: Question,
+        Question { arrangement, name, span, ticks, want }: Question,
         failing_since: Option<Instant>,
         uncounted: Uncounted,
     ) -> BoxStream<'static, Result<Answer>> {
@@ -513,7 +545,7 @@ impl Serving {
             let max_held_bytes = if uncounted == Uncounted::PassOn { 0 } else { MAX_HELD_BYTES };
             let can_ask_in_order =
                 uncounted == Uncounted::HoldOrAskInOrder && matches!(want, Want::Scan(.., Spines::Both));
-            let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, want };
+            let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, ticks, want };
             let (mut has_sent_rows, mut heard, mut last_heard) = (false, false, Instant::now());
             let (mut held, mut uncounted_bytes) = (Vec::new(), 0);
             let mut items = self.network.stream(&owner, if is_relay { RELAY } else { FETCH }, &fetch, OWNER_TIMEOUT);
@@ -542,8 +574,9 @@ impl Serving {
                 };
                 has_sent_rows |= rows.is_some();
                 match rows {
-                    Some(Rows::Counted(rows, counts)) => {
-                        if let Some(rows) = rows.skip(attempt.receive(counts))? {
+                    Some(Rows::Counted(rows, places)) => {
+                        let skipped = attempt.receive(places, |row| row_hash(&rows.clone().unpack()?, row))?;
+                        if let Some(rows) = rows.skip(skipped)? {
                             yield Answer::Rows(Rows::Scanned(rows));
                         }
                     }
@@ -621,6 +654,13 @@ mod tests {
         let name = |rows| if let Ok(Rows::Scanned(_)) = rows { "rows" } else { "hot keys" };
         let held = first_rows_held(stream::iter(answers).then(slowly).boxed(), is_due);
         held.map(|rows| (name(rows), began.elapsed().as_millis())).collect().await
+    }
+
+    #[test]
+    fn a_table_answers_in_place_of_an_index_that_has_been_emptied_for_any_reason() {
+        for mark in [repr::OUT_OF_MEMORY_MARK, repr::FELL_BEHIND_MARK, repr::PAUSED_MARK] {
+            assert!(may_be_the_index(&sql::Error::from_error_row("t", mark)), "{mark}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

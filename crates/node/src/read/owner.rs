@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
 use bytes::Bytes;
-use dataflow::{Piece, Reader};
+use dataflow::{HotKeys, Piece, Reader};
 use futures::{Stream, StreamExt};
 use repr::{ArrangementId, HashRanges, Time};
 use sql::budget::{Budget, Kept, refusable};
@@ -23,7 +23,9 @@ use trace::{Unreadable, Updates};
 
 use super::Serving;
 use super::lanes::Pieces;
-use super::protocol::{FETCH, Fetch, Packed, Pass, RELAY, RowCounts, Rows, Span, Spines, Subject, Want};
+use super::protocol::{
+    FETCH, Fetch, Packed, Pass, Place, Places, RELAY, Rows, Span, Spines, Subject, Want, homes, hot_keys, row_hash,
+};
 use super::snapshots::SharedRows;
 use super::stalls::pieces;
 use super::ticks;
@@ -129,7 +131,7 @@ impl Serving {
     }
 
     fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
-        let Fetch { subject, key_hashes, span, want } = fetch;
+        let Fetch { subject, key_hashes, span, ticks, want } = fetch;
         let answer = async_stream::try_stream! {
             let (readers, loan) = {
                 let mut readers = pin!(self.readers_with_room(&subject, &key_hashes, span.through, &want));
@@ -146,6 +148,7 @@ impl Serving {
             if !matches!(want, Want::Complete) {
                 check_history(&readers, span.oldest())?;
             }
+            let readers = if ticks.is_empty() { readers } else { at_ticks(readers, span.oldest(), &ticks)? };
             match want {
                 Want::Complete => {}
                 Want::NoErrors => {
@@ -203,8 +206,7 @@ impl Serving {
                 Want::Scan(scan, expected, pass, spines) => {
                     let (budget, _stop) = Budget::until_dropped();
                     let mut scan = self.decode(scan, &budget).await?;
-                    let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
-                    if let Some(hot) = hot.collect::<Result<Vec<_>>>()?.into_iter().find(|hot| *hot != expected) {
+                    if let Some(hot) = other_hot_keys(&readers, span, &scan, &expected)? {
                         yield Some(Rows::HotKeys(hot));
                         return;
                     }
@@ -239,6 +241,34 @@ impl Serving {
         };
         answer.boxed()
     }
+}
+
+/// See [`Reader::at_ticks`].
+pub(super) fn at_ticks(
+    readers: Vec<(Reader, HashRanges)>,
+    after: Time,
+    ticks: &[Time],
+) -> Result<Vec<(Reader, HashRanges)>> {
+    if ticks.first() <= Some(&after) || !ticks.is_sorted() || readers.iter().any(|(it, _)| !it.follows_the_clock) {
+        return Err(Error::internal("these are not the ticks of a view of the clock"));
+    }
+    Ok(readers.into_iter().map(|(reader, key_hashes)| (reader.at_ticks(after, ticks), key_hashes)).collect())
+}
+
+/// The hot ones among the keys of `scan`, if some reader's are not those that the asker has `expected`.
+fn other_hot_keys(
+    readers: &[(Reader, HashRanges)],
+    span: Span,
+    scan: &Scan,
+    expected: &HotKeys,
+) -> Result<Option<HotKeys>> {
+    // That spares hashing the keys of a lookup.
+    if expected.is_empty() && hot_keys(readers, span, &HashRanges::all()).all(|hot| hot.is_empty()) {
+        return Ok(None);
+    }
+    let Some((first, _)) = readers.first() else { return Ok(None) };
+    let homes = homes(first.schema(), scan)?;
+    Ok(hot_keys(readers, span, &homes).find(|hot| hot != expected))
 }
 
 pub(super) fn check_history(readers: &[(Reader, HashRanges)], oldest: Time) -> Result<()> {
@@ -424,7 +454,7 @@ impl Serving {
         });
         async_stream::try_stream! {
             while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
-                yield rows.map(|(rows, counts)| if is_counted { Rows::Counted(rows, counts) } else { Rows::Scanned(rows) });
+                yield rows.map(|(rows, places)| if is_counted { Rows::Counted(rows, places) } else { Rows::Scanned(rows) });
             }
             produce.await.map_err(Error::internal)??;
         }
@@ -437,7 +467,7 @@ impl Serving {
         span: Span,
         gives_way: bool,
         budget: &Budget,
-        sender: &mpsc::Sender<Option<(Packed, RowCounts)>>,
+        sender: &mpsc::Sender<Option<(Packed, Places)>>,
     ) -> Result<()> {
         let mut remaining = Some(cursor);
         let mut memory = Kept::in_transit();
@@ -499,14 +529,17 @@ pub(super) async fn keep(memory: &mut Kept, bytes: usize) -> Result<()> {
 }
 
 /// The next few rows, and whether there may be more.
-fn step(cursor: &mut Selected) -> Result<(Option<(Packed, RowCounts)>, bool)> {
-    let mut counts = RowCounts::new();
+fn step(cursor: &mut Selected) -> Result<(Option<(Packed, Places)>, bool)> {
+    // Each piece's number of rows, and the position of its last batch.
+    let mut ends = BTreeMap::<Piece, (u64, usize)>::new();
     let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
     let more = loop {
         let Some((piece, rows)) = cursor.next().transpose()? else { break false };
         if rows.num_rows() > 0 {
             bytes += rows.get_array_memory_size();
-            piece.into_iter().for_each(|piece| *counts.entry(piece).or_default() += rows.num_rows() as u64);
+            if let Some(end) = piece.map(|piece| ends.entry(piece).or_default()) {
+                *end = (end.0 + rows.num_rows() as u64, selected.len());
+            }
             selected.push(rows);
         }
         if bytes >= STEP_BYTES || started.elapsed() >= STEP_TIME {
@@ -514,5 +547,9 @@ fn step(cursor: &mut Selected) -> Result<(Option<(Packed, RowCounts)>, bool)> {
         }
     };
     let rows = (!selected.is_empty()).then(|| refusable(|| Packed::of(&selected))).transpose()?;
-    Ok((rows.map(|rows| (rows, counts)), more))
+    let place = |(piece, (rows, last)): (Piece, (u64, usize))| {
+        Ok((piece, Place { rows, last_row: row_hash(&selected[last], selected[last].num_rows() - 1)? }))
+    };
+    let places = refusable(|| ends.into_iter().map(place).collect::<Result<_>>())?;
+    Ok((rows.map(|rows| (rows, places)), more))
 }

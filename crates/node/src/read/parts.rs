@@ -1,8 +1,9 @@
 //! What is left of an answer after an owner has failed in the middle of it. No I/O and no clocks.
 //!
 //! The rows of a [`Piece`] are consolidated and in batch order, so every owner gives the same ones in the same order, however
-//! its runs are merged. Owners say how many they have sent of each piece. Those are skipped when the piece is asked for
-//! again. If it has several owners by then, they are asked one after another, in the order of their key hashes.
+//! its runs are merged. Owners say how many they have sent of each piece, and which was the last. Those are skipped when the
+//! piece is asked for again, and the answer goes on only if they end with that same row. If the piece has several owners by then,
+//! they are asked one after another, in the order of their key hashes.
 
 use std::collections::BTreeMap;
 
@@ -10,15 +11,16 @@ use dataflow::Piece;
 use repr::{HashRange, HashRanges};
 use sql::{Error, Result};
 
-use super::protocol::{RowCounts, Spines};
+use super::protocol::{Place, Places, Spines};
+use crate::errors::unavailable;
 
 /// Rows that have yet to be asked for.
 #[derive(Clone, Debug)]
 pub(super) struct Part {
     key_hashes: HashRanges,
     spines: Spines,
-    /// How many of its first rows have been delivered. If any, it is one piece.
-    delivered_rows: u64,
+    /// Where the rows that have been delivered end. If there are any, it is one piece.
+    delivered: Place,
     is_resumed: bool,
 }
 
@@ -27,13 +29,13 @@ pub(super) struct Attempt {
     part: Part,
     /// Those that this owner is asked for.
     pub key_hashes: HashRanges,
-    received: RowCounts,
+    received: Places,
     rows_to_skip: u64,
 }
 
 impl Part {
     pub fn whole(key_hashes: HashRanges) -> Self {
-        Self { key_hashes, spines: Spines::Both, delivered_rows: 0, is_resumed: false }
+        Self { key_hashes, spines: Spines::Both, delivered: Place::default(), is_resumed: false }
     }
 
     /// Whom to ask now, and for what. `shards_in` gives the shards that overlap a range, in order, with their owners.
@@ -43,14 +45,14 @@ impl Part {
     ) -> Vec<(O, Attempt)> {
         let shards = self.key_hashes.ranges().iter().flat_map(|range| shards_in(*range));
         let mut owned = BTreeMap::<_, HashRanges>::new();
-        for (range, owner) in shards.take(if self.delivered_rows > 0 { 1 } else { usize::MAX }) {
+        for (range, owner) in shards.take(if self.delivered.rows > 0 { 1 } else { usize::MAX }) {
             owned.entry(owner).or_default().insert(range);
         }
         let attempt = |owned: HashRanges| {
             let key_hashes = owned.intersection(&self.key_hashes);
-            let of_part = if self.delivered_rows > 0 { &self.key_hashes } else { &key_hashes };
+            let of_part = if self.delivered.rows > 0 { &self.key_hashes } else { &key_hashes };
             let part = Self { key_hashes: of_part.clone(), ..self };
-            Attempt { part, key_hashes, received: RowCounts::new(), rows_to_skip: self.delivered_rows }
+            Attempt { part, key_hashes, received: Places::new(), rows_to_skip: self.delivered.rows }
         };
         owned.into_iter().map(|(owner, owned)| (owner, attempt(owned))).collect()
     }
@@ -66,21 +68,25 @@ impl Attempt {
         self.part.is_resumed
     }
 
-    /// Notes the owner's next rows. Says how many at their start have been delivered before.
-    pub fn receive(&mut self, counts: RowCounts) -> usize {
-        let skipped = self.rows_to_skip.min(counts.values().sum());
-        self.rows_to_skip -= skipped;
-        counts.into_iter().for_each(|(piece, rows)| *self.received.entry(piece).or_default() += rows);
-        skipped as usize
+    /// Notes the owner's next rows, each of which has a `row_hash`. Says how many at their start have been delivered before.
+    pub fn receive(&mut self, places: Places, row_hash: impl FnOnce(usize) -> Result<u64>) -> Result<usize> {
+        let skipped = self.rows_to_skip.min(places.values().map(|place| place.rows).sum()) as usize;
+        self.rows_to_skip -= skipped as u64;
+        if skipped > 0 && self.rows_to_skip == 0 && row_hash(skipped - 1)? != self.part.delivered.last_row {
+            return Err(cannot_go_on());
+        }
+        places.into_iter().for_each(|(piece, place)| self.received.entry(piece).or_default().pass(place));
+        Ok(skipped)
     }
 
     /// What is left once the owner has given all that it was asked for.
     pub fn finish(self) -> Result<Option<Part>> {
         let key_hashes = self.part.key_hashes.difference(&self.key_hashes);
         if key_hashes.is_empty() && self.rows_to_skip > 0 {
-            return Err(Error::internal("a shard's new owner has fewer rows than its last one gave"));
+            return Err(cannot_go_on());
         }
-        Ok((!key_hashes.is_empty()).then_some(Part { key_hashes, delivered_rows: self.rows_to_skip, ..self.part }))
+        let delivered = Place { rows: self.rows_to_skip, ..self.part.delivered };
+        Ok((!key_hashes.is_empty()).then_some(Part { key_hashes, delivered, ..self.part }))
     }
 
     /// The same rows, of which none has been delivered, as parts that any owner gives in order.
@@ -93,20 +99,25 @@ impl Attempt {
         if self.rows_to_skip > 0 || self.received.is_empty() {
             return vec![self.part];
         }
-        let begun = |(piece, delivered_rows): (Piece, u64)| Part {
+        let begun = |(piece, delivered): (Piece, Place)| Part {
             key_hashes: piece.range().into(),
             spines: Spines::of(piece),
-            delivered_rows,
+            delivered,
             is_resumed: true,
         };
         let mut parts = Vec::from_iter(self.received.into_iter().map(begun));
         for spines in [Spines::Home, Spines::Spread].into_iter().filter(|spines| self.part.spines.include(*spines)) {
             let begun = parts.iter().filter(|part| part.spines == spines).flat_map(|part| part.key_hashes.ranges());
             let key_hashes = self.part.key_hashes.difference(&begun.copied().collect());
-            parts.push(Part { key_hashes, spines, delivered_rows: 0, is_resumed: true });
+            parts.push(Part { key_hashes, spines, delivered: Place::default(), is_resumed: true });
         }
         parts
     }
+}
+
+fn cannot_go_on() -> Error {
+    let error = unavailable("a node stopped while it sent its part, and the next one's rows begin otherwise");
+    Error { is_interruption: true, ..error }
 }
 
 #[cfg(test)]
@@ -116,6 +127,28 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    /// Each row is its own hash.
+    fn receive(attempt: &mut Attempt, piece: Piece, rows: &[u64]) -> Result<usize> {
+        let place = Place { rows: rows.len() as u64, last_row: rows[rows.len() - 1] };
+        attempt.receive([(piece, place)].into(), |row| Ok(rows[row]))
+    }
+
+    #[test]
+    fn an_answer_goes_on_only_from_an_owner_whose_first_rows_end_with_the_last_that_was_delivered() {
+        let piece = Piece::Home(HashRange::ALL);
+        let attempt = |part: Part| part.attempts(|range| [(range, 0)].into_iter()).remove(0).1;
+        let skipped_of = |rows: &[u64]| {
+            let mut first = attempt(Part::whole(HashRanges::all()));
+            receive(&mut first, piece, &[10, 20]).unwrap();
+            let mut next = attempt(first.abandon().remove(0));
+            let skipped = receive(&mut next, piece, rows).and_then(|skipped| next.finish().map(|_| skipped));
+            skipped.map_err(|error| error.is_interruption)
+        };
+        assert_eq!(skipped_of(&[10, 20, 30]), Ok(2));
+        assert_eq!(skipped_of(&[10, 11, 20, 30]), Err(true));
+        assert_eq!(skipped_of(&[10]), Err(true));
+    }
 
     #[test]
     fn each_row_is_delivered_once_however_owners_fail_and_shards_are_cut() {
@@ -146,7 +179,7 @@ mod tests {
                     }
                     let fails_after = random.random_bool(0.4).then(|| random.random_range(0..=sent.len()));
                     for (piece, row) in sent.into_iter().take(fails_after.unwrap_or(usize::MAX)) {
-                        delivered.extend([row].into_iter().skip(attempt.receive([(piece, 1)].into())));
+                        delivered.extend([row].into_iter().skip(receive(&mut attempt, piece, &[row.2]).unwrap()));
                     }
                     match fails_after {
                         Some(_) => parts.extend(attempt.abandon()),

@@ -12,7 +12,7 @@ use exchange::Streaming;
 use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result, Scan};
-use trace::{Read, Schema};
+use trace::{Column, Read, Schema};
 
 use crate::errors::from_trace;
 use crate::write::saved::Saved;
@@ -49,12 +49,6 @@ impl Span {
         self.after.unwrap_or(self.through)
     }
 
-    /// The splits during this span of the keys that `scan` can find.
-    pub fn hot_keys(self, reader: &Reader, scan: &Scan) -> Result<HotKeys> {
-        let hot = reader.hot_keys(self.oldest(), self.through);
-        Ok(if hot.is_empty() { hot } else { hot.among(&homes(reader.schema(), scan)?) })
-    }
-
     /// Changes are added up, unless `scan` wants their times.
     pub fn read(self, scan: &Scan) -> Read {
         let read = match self.after {
@@ -64,6 +58,14 @@ impl Span {
         };
         Read { sees_staged: self.sees_staged, ..read }
     }
+}
+
+/// The splits during `span` of the keys whose homes are among `homes`, as each of `readers` has them.
+///
+/// A view that is built again may spread other keys than before, and its owners may be asked on either side of that. So
+/// their parts add up to the view only if all of them give the same here.
+pub fn hot_keys(readers: &[(Reader, HashRanges)], span: Span, homes: &HashRanges) -> impl Iterator<Item = HotKeys> {
+    readers.iter().map(move |(reader, _)| reader.hot_keys(span.oldest(), span.through).among(homes))
 }
 
 /// The key hashes of the keys that `scan` can find in an arrangement of `schema`.
@@ -91,6 +93,8 @@ pub struct Fetch {
     /// What the asker believes the other node to own.
     pub key_hashes: HashRanges,
     pub span: Span,
+    /// The span's ticks, if the changes of a view of the clock are wanted with their times. See [`Reader::at_ticks`].
+    pub ticks: Vec<Time>,
     pub want: Want,
 }
 
@@ -135,8 +139,29 @@ impl Spines {
     }
 }
 
-/// How many rows are from each piece.
-pub type RowCounts = BTreeMap<Piece, u64>;
+/// Where some rows of a piece end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub rows: u64,
+    /// The [`row_hash`] of the last.
+    pub last_row: u64,
+}
+
+pub type Places = BTreeMap<Piece, Place>;
+
+impl Place {
+    /// Goes on over the rows that end at `next`.
+    pub fn pass(&mut self, next: Place) {
+        *self = Place { rows: self.rows + next.rows, ..next };
+    }
+}
+
+/// Of all that a row holds in types that can be stored, with its time and its count.
+pub fn row_hash(rows: &RecordBatch, row: usize) -> Result<u64> {
+    let columns = rows.columns().iter().filter(|column| Column::supports(column.data_type()));
+    let columns = Vec::from_iter(columns.map(|column| column.slice(row, 1)));
+    Ok(trace::hash_rows(&columns, 1).map_err(from_trace)?[0])
+}
 
 /// How an owner goes through its rows for a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,7 +181,7 @@ pub enum Rows {
     LastNumbers(Vec<(String, u64)>),
     FailingRow(Option<dataflow::FailingRow>),
     /// Scanned rows, after which another owner could go on. See [`super::parts`].
-    Counted(Packed, RowCounts),
+    Counted(Packed, Places),
 }
 
 /// A record batch as bytes.

@@ -9,11 +9,13 @@
 //! is not waited for: it has just come less far.
 //!
 //! No node can begin a round before all have begun the last, which bounds what is on its way. What does not fit, or can't be
-//! put together row by row, is *left out*, and its subscribers fetch that span by themselves. So are errors.
+//! put together row by row, is *left out*, and its subscribers fetch that span by themselves. So are errors, and
+//! the rows of a view whose owners differ on its hot keys.
 //!
 //! Rounds end with their generation. The first of the next says all interests again, each with the time that it had reached.
 
 mod feeds;
+mod layouts;
 mod links;
 mod rows;
 mod sections;
@@ -36,6 +38,7 @@ use sha2::{Digest as _, Sha256};
 use sql::{Error, Result, Scan};
 
 pub(super) use self::feeds::{Follower, News};
+use self::layouts::Layouts;
 use self::links::Links;
 use self::standing::{Readers, Standing};
 use super::Serving;
@@ -109,6 +112,7 @@ struct Reach {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Message {
     reach: Reach,
+    layouts: Layouts,
     /// Encoded.
     announcements: Vec<Bytes>,
     /// The [`sections`] for each of the nodes that it is bound for.
@@ -162,6 +166,7 @@ impl Message {
         }
         for message in all {
             joined.reach.join(&message.reach);
+            joined.layouts.join(message.layouts);
             joined.announcements.extend(message.announcements);
         }
         joined
@@ -171,7 +176,12 @@ impl Message {
     fn cut(&self, nodes: std::ops::Range<usize>, max_bytes: usize) -> Self {
         let share_bytes = max_bytes / nodes.len();
         let parts = self.parts[nodes].iter().map(|part| sections::fit(part, share_bytes)).collect();
-        Self { reach: self.reach.clone(), announcements: self.announcements.clone(), parts }
+        Self {
+            reach: self.reach.clone(),
+            layouts: self.layouts.clone(),
+            announcements: self.announcements.clone(),
+            parts,
+        }
     }
 }
 
@@ -266,10 +276,15 @@ impl Serving {
             let progress = self.core.progress.borrow();
             (progress.committed, progress.catalog.clone())
         };
-        let readers = self.readers_now(local, standing.arrangements()).await;
+        let mut readers = self.readers_now(local, standing.arrangements()).await;
         let mut reach = Reach { earliest: committed, latest: committed, trailing: BTreeMap::new() };
         let plan = catalog.plan();
-        for (arrangement, readers) in readers.iter().filter(|(id, _)| plan.arrangement(**id).is_some()) {
+        for (arrangement, readers) in &mut readers {
+            if plan.arrangement(*arrangement).is_none() {
+                // It has been dropped, and must not be waited for. So it is left out, whatever workers still have of it.
+                *readers = None;
+                continue;
+            }
             let frontier = |readers: &Readers| readers.iter().map(|(reader, _)| reader.frontier).min();
             let frontier = readers.as_ref().map_or(Some(Time::MIN), frontier).filter(|time| *time < committed);
             reach.trailing.extend(frontier.map(|time| (*arrangement, time)));
@@ -278,24 +293,33 @@ impl Serving {
             reach.trailing.clear();
         }
         let share_bytes = links.first_share_bytes(max_bytes);
+        let serving = self.clone();
         let read = move || {
-            let parts = standing.read(&catalog, readers, &reach, share_bytes);
-            (standing, Message { reach, announcements: Vec::from_iter(announcement.map(Bytes::from)), parts })
+            let (parts, layouts) = standing.read(&catalog, readers, &serving.recent_ticks, &reach, share_bytes);
+            let announcements = Vec::from_iter(announcement.map(Bytes::from));
+            (standing, Message { reach, layouts, announcements, parts })
         };
         let (mut standing, own) = blocking(read).await;
 
         let began = Instant::now();
         let mut all_to_all = std::pin::pin!(links.all_to_all(own, max_bytes));
-        let Message { reach, announcements, parts } = loop {
+        let Message { reach, layouts, announcements, parts } = loop {
             tokio::select! {
                 biased;
                 message = &mut all_to_all => break message,
                 error = deadline::too_late(began) => self.push.feeds.fail_waiting(&error),
             }
         };
-        self.push.feeds.deliver(&reach, &parts[0]);
+        assert!(
+            reach.earliest <= committed,
+            "a round has gone past {committed}, which is as far as this node has read"
+        );
+        self.push.feeds.deliver(&reach, &layouts, &parts[0]);
         let announcements = announcements.iter().map(|bytes| postcard::from_bytes(bytes).map_err(Error::internal));
         standing.advance(&reach, announcements.collect::<Result<_>>()?);
+        if cfg!(debug_assertions) {
+            self.push.feeds.assert_served_from(standing.starts_of(local.me.index()));
+        }
         Ok((standing, reach))
     }
 

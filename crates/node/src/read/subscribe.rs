@@ -90,8 +90,6 @@ struct Subscription {
     scan: Arc<Scan>,
     /// See [`Scan::alike_in`].
     alike_in: Versions,
-    /// Whether its relation can have changes between two ticks.
-    follows_the_clock: bool,
     route: Route,
     hold: Arc<Hold>,
     contact: Option<Contact>,
@@ -165,19 +163,9 @@ impl Serving {
 
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
-        let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         on_version(&catalog, &named, position);
-        let subscription = Subscription {
-            on_version,
-            serving: self.clone(),
-            named,
-            scan,
-            alike_in,
-            follows_the_clock,
-            route,
-            hold,
-            contact,
-        };
+        let subscription =
+            Subscription { on_version, serving: self.clone(), named, scan, alike_in, route, hold, contact };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(
@@ -276,7 +264,6 @@ impl Subscription {
         (self.on_version)(catalog, &self.named, time);
         self.route = Route::new(&self.serving, &self.scan, self.route.merges(), time)?;
         let arrangement = self.route.direct.arrangement();
-        self.follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         self.hold = self.serving.holds.hold_for_subscriber(arrangement, time, self.contact.clone());
         Ok(())
     }
@@ -300,8 +287,7 @@ impl Subscription {
         let through = span.through;
         let serving = self.serving.clone();
         let is_one_tick = serving.recent_ticks.between(after, through).is_some_and(|ticks| ticks == [through]);
-        let is_one_time = is_one_tick && !self.follows_the_clock;
-        let may_repeat = rows.is_some() && !is_one_time;
+        let may_repeat = rows.is_some() && !is_one_tick;
         let rows = match rows {
             Some(pushed) => self.route.follower.rows(self.route.direct.clone(), pushed, after),
             None => serving.gather(scan.clone(), span),
@@ -310,13 +296,12 @@ impl Subscription {
         if !scan.has_times() {
             return Ok(at_once(rows));
         }
-        if is_one_time {
+        if is_one_tick {
             return Ok(at_once(rows.map_ok(without_times).boxed()));
         }
-        let ticks = if self.follows_the_clock { Some(serving.ticks_between(after, through).await?) } else { None };
         let max_bytes = MAX_SORTING_BYTES.min(serving.memory.limit_bytes() / SORTING_SHARE) as usize;
         let fetch = move |span| serving.gather(scan.clone(), span);
-        Ok(Timeline { fetch, ticks, max_bytes }.in_order(after, rows))
+        Ok(Timeline { fetch, max_bytes }.in_order(after, rows))
     }
 
     /// `changes` with each row once, and the last batch marked. They are all that has changed `after` a time.

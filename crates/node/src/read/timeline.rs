@@ -28,7 +28,7 @@ type RowAddress = (usize, usize);
 pub struct TimeChanges {
     pub time: Time,
     pub rows: SignedStream,
-    /// Whether some were moved here from between two ticks, so that a row may come more than once.
+    /// Whether they are those of several ticks, so that a row may come more than once.
     pub may_repeat: bool,
 }
 
@@ -36,9 +36,6 @@ pub struct TimeChanges {
 pub struct Timeline<F> {
     /// Gives the rows of any part of the span.
     pub fetch: F,
-    /// The span's ticks, if its rows may have times between them. A view of the clock that has lagged has such rows. Each
-    /// belongs to the next tick, where it would have been had the view kept up.
-    pub ticks: Option<Vec<Time>>,
     /// The most that waiting rows may take.
     pub max_bytes: usize,
 }
@@ -55,7 +52,6 @@ struct Buffer {
 #[derive(Default)]
 struct Weights {
     size_bytes: BTreeMap<Time, usize>,
-    has_moved_rows: bool,
 }
 
 impl<F: Fn(Span) -> SignedStream + Send + Sync + 'static> Timeline<F> {
@@ -65,14 +61,12 @@ impl<F: Fn(Span) -> SignedStream + Send + Sync + 'static> Timeline<F> {
             let mut weights = Weights::default();
             let mut buffer = Some(Buffer::default());
             while let Some(rows) = rows.try_next().await? {
-                let times = self.ticks_of(&rows);
-                weights.add(&rows, &times);
-                buffer.iter_mut().for_each(|buffer| buffer.push(rows.clone(), &times));
+                weights.add(&rows);
+                buffer.iter_mut().for_each(|buffer| buffer.push(rows.clone()));
                 buffer.take_if(|buffer| !buffer.fits_in(self.max_bytes));
             }
-            let may_repeat = weights.has_moved_rows;
             if let Some(buffer) = buffer {
-                for changes in buffer.into_times(may_repeat) {
+                for changes in buffer.into_times() {
                     yield changes;
                 }
                 return;
@@ -80,35 +74,27 @@ impl<F: Fn(Span) -> SignedStream + Send + Sync + 'static> Timeline<F> {
             for (span, time_count) in weights.spans(after, self.max_bytes) {
                 let mut rows = (self.fetch)(span);
                 if time_count == 1 {
-                    yield TimeChanges { time: span.through, rows: rows.map_ok(without_times).boxed(), may_repeat };
+                    yield TimeChanges { time: span.through, rows: rows.map_ok(without_times).boxed(), may_repeat: false };
                     continue;
                 }
                 let mut buffer = Buffer::default();
                 while let Some(rows) = rows.try_next().await? {
-                    let times = self.ticks_of(&rows);
-                    buffer.push(rows, &times);
+                    buffer.push(rows);
                     keep(&mut buffer.memory, buffer.size_bytes).await?;
                 }
-                for changes in buffer.into_times(may_repeat) {
+                for changes in buffer.into_times() {
                     yield changes;
                 }
             }
         };
         times.boxed()
     }
-
-    /// The tick to which each of `rows` belongs.
-    fn ticks_of(&self, rows: &RecordBatch) -> Vec<Time> {
-        let ticks = self.ticks.as_deref().unwrap_or_default();
-        let next_tick = |time| ticks.get(ticks.partition_point(|tick| *tick < time)).copied().unwrap_or(time);
-        times_of(rows).map(next_tick).collect()
-    }
 }
 
 impl Buffer {
-    fn push(&mut self, rows: RecordBatch, times: &[Time]) {
-        for (row, time) in times.iter().enumerate() {
-            self.rows.entry(*time).or_default().push((self.batches.len(), row));
+    fn push(&mut self, rows: RecordBatch) {
+        for (row, time) in times_of(&rows).enumerate() {
+            self.rows.entry(time).or_default().push((self.batches.len(), row));
         }
         self.size_bytes += buffered_bytes(&rows);
         self.batches.push(without_times(rows));
@@ -120,7 +106,7 @@ impl Buffer {
     }
 
     /// Rows are copied out a piece at a time, as the subscriber takes them.
-    fn into_times(mut self, may_repeat: bool) -> impl Iterator<Item = TimeChanges> {
+    fn into_times(mut self) -> impl Iterator<Item = TimeChanges> {
         let times = std::mem::take(&mut self.rows);
         let row_bytes = Vec::from_iter(self.batches.iter().map(|rows| buffered_bytes(rows) / rows.num_rows().max(1)));
         let shared = Arc::new((self, row_bytes));
@@ -137,7 +123,7 @@ impl Buffer {
                 }
                 (first < given).then(|| buffer.copy(&addresses[first..given]))
             });
-            TimeChanges { time, rows: stream::iter(pieces).boxed(), may_repeat }
+            TimeChanges { time, rows: stream::iter(pieces).boxed(), may_repeat: false }
         })
     }
 
@@ -154,10 +140,9 @@ impl Buffer {
 }
 
 impl Weights {
-    fn add(&mut self, rows: &RecordBatch, ticks: &[Time]) {
-        self.has_moved_rows |= times_of(rows).ne(ticks.iter().copied());
+    fn add(&mut self, rows: &RecordBatch) {
         let row_bytes = buffered_bytes(rows).div_ceil(rows.num_rows().max(1));
-        for of_one_tick in ticks.chunk_by(PartialEq::eq) {
+        for of_one_tick in Vec::from_iter(times_of(rows)).chunk_by(PartialEq::eq) {
             *self.size_bytes.entry(of_one_tick[0]).or_default() += row_bytes * of_one_tick.len();
         }
     }
@@ -207,12 +192,8 @@ mod tests {
 
     use super::*;
 
-    /// Gives each time with its ids, whether any may repeat, and how many rows were fetched. `changes` pairs ids with times.
-    async fn sorted(
-        changes: &[(i64, u64)],
-        ticks: Option<Vec<Time>>,
-        max_bytes: usize,
-    ) -> (Vec<(u64, Vec<i64>)>, bool, usize) {
+    /// Gives each time with its ids, and how many rows were fetched. `changes` pairs ids with times.
+    async fn sorted(changes: &[(i64, u64)], max_bytes: usize) -> (Vec<(u64, Vec<i64>)>, usize) {
         let changes = changes.to_vec();
         let fetched = Arc::new(AtomicUsize::new(0));
         let counter = fetched.clone();
@@ -229,17 +210,15 @@ mod tests {
             stream::iter(Vec::from_iter(within.chunks(100).map(batch))).boxed()
         };
         let all = fetch(Span::changes(Time(0), Time::MAX));
-        let mut times = Timeline { fetch, ticks, max_bytes }.in_order(Time(0), all);
+        let mut times = Timeline { fetch, max_bytes }.in_order(Time(0), all);
         let mut found = Vec::new();
-        let mut any_may_repeat = false;
-        while let Some(TimeChanges { time, rows, may_repeat }) = times.try_next().await.unwrap() {
+        while let Some(TimeChanges { time, rows, .. }) = times.try_next().await.unwrap() {
             let rows: Vec<RecordBatch> = rows.try_collect().await.unwrap();
             assert!(rows.iter().all(|rows| rows.num_columns() == 2));
             let ids = rows.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values().to_vec());
             found.push((time.0, ids.collect()));
-            any_may_repeat |= may_repeat;
         }
-        (found, any_may_repeat, fetched.load(Relaxed))
+        (found, fetched.load(Relaxed))
     }
 
     #[tokio::test]
@@ -250,17 +229,7 @@ mod tests {
         changes.iter().for_each(|(id, time)| expected.entry(*time).or_default().push(*id));
         let expected = Vec::from_iter(expected);
         for (max_bytes, fetched) in [(1 << 20, 6000), (20_000, 12_000), (1, 12_000)] {
-            assert_eq!(sorted(&changes, None, max_bytes).await, (expected.clone(), false, fetched));
-        }
-    }
-
-    #[tokio::test]
-    async fn a_row_from_between_two_ticks_comes_at_the_later() {
-        for max_bytes in [1 << 20, 1] {
-            let ticks = Some(vec![Time(10), Time(20), Time(30)]);
-            let (found, may_repeat, _) = sorted(&[(1, 21), (2, 10), (3, 30), (4, 3)], ticks, max_bytes).await;
-            assert_eq!(found, [(10, vec![2, 4]), (30, vec![1, 3])]);
-            assert!(may_repeat);
+            assert_eq!(sorted(&changes, max_bytes).await, (expected.clone(), fetched));
         }
     }
 }

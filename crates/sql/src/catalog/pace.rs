@@ -61,6 +61,13 @@ impl Catalog {
     /// One fails though its arrangement may be kept up to date for another's sake.
     pub(super) fn check_not_paused(&self, relation: &Relation) -> Result<()> {
         let Some(cause) = self.pauses.get(&relation.id).and_then(|cause| self.by_id(*cause)) else { return Ok(()) };
+        let current = self.retirement(relation.id).and_then(|_| self.current(relation.lineage));
+        if current.is_some_and(|current| !self.is_paused(current.id)) {
+            let message =
+                format!("\"{}\" was paused when it was replaced, so its earlier times are gone", relation.name);
+            let hint = "Read a later time, or subscribe again with a snapshot.";
+            return Err(Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint));
+        }
         let error = Error::paused(&relation.name)
             .with_hint(format!("ALTER MATERIALIZED VIEW {} RESUME computes it again.", cause.qualified.sql()));
         Err(if cause.id == relation.id { error } else { error.with_detail(format!("It reads \"{}\".", cause.name)) })

@@ -23,6 +23,8 @@ pub struct Disks {
     /// The tables' batches of every tick that some shard's chain lacks.
     pub log: Vec<(SpineId, Batch)>,
     chains: [Vec<Snapshot>; SHARDS],
+    /// Those for the target, each with whether it is a base. They count once all are there.
+    pending: [Option<(bool, Snapshot)>; SHARDS],
     pub saved: Time,
     pub target: Time,
     /// Whether checkpoints are taken only when the test says, and are then always written and used.
@@ -80,7 +82,9 @@ impl Simulation<'_> {
         if self.disks.is_scripted {
             return;
         }
-        if self.disks.target > self.disks.saved && self.random.random_bool(0.6) {
+        if self.extremes.saves_shards_apart && self.disks.target > self.disks.saved {
+            self.end_checkpoint_if_whole();
+        } else if self.disks.target > self.disks.saved && self.random.random_bool(0.6) {
             self.save_checkpoint();
         } else if self.disks.target == self.disks.saved && self.random.random_bool(0.3) {
             self.disks.target = self.time();
@@ -88,27 +92,52 @@ impl Simulation<'_> {
     }
 
     pub(super) fn save_checkpoint(&mut self) {
+        // Now and then an owner fails to do its part.
+        self.disks.pending = std::array::from_fn(|shard| self.snapshot_of(shard, 0.99));
+        self.end_checkpoint();
+    }
+
+    /// Owners take their pictures at different moments, and in different generations.
+    pub(super) fn save_some_shards(&mut self) {
+        for shard in (0..SHARDS).filter(|_| self.disks.target > self.disks.saved).collect::<Vec<_>>() {
+            if self.disks.pending[shard].is_none() {
+                self.disks.pending[shard] = self.snapshot_of(shard, 0.4);
+            }
+        }
+    }
+
+    fn snapshot_of(&mut self, shard: usize, odds: f64) -> Option<(bool, Snapshot)> {
         let Disks { saved, target, .. } = self.disks;
-        for (shard, range) in ranges() {
-            // Now and then an owner fails to do its part.
-            let worker = &self.workers[self.owners[shard] as usize];
-            let is_lean = self.drops_unheld_history() && self.random.random_bool(0.7);
-            let image =
-                if is_lean { worker.lean_image(target, target, &BTreeMap::new()) } else { worker.image(target) };
-            let Some(image) = image.filter(|_| self.disks.is_scripted || self.random.random_bool(0.99)) else {
-                continue;
-            };
-            let chain = &mut self.disks.chains[shard];
-            if end_of(chain) != saved || !image.can_follow(saved) || self.random.random_bool(0.15) {
+        let worker = &self.workers[self.owners[shard] as usize];
+        let is_lean = self.drops_unheld_history() && self.random.random_bool(0.7);
+        let image = if is_lean { worker.lean_image(target, target, &BTreeMap::new()) } else { worker.image(target) };
+        let image = image.filter(|_| self.disks.is_scripted || self.random.random_bool(odds))?;
+        let chain = &self.disks.chains[shard];
+        let is_base = end_of(chain) != saved || !image.can_follow(saved) || self.random.random_bool(0.15);
+        let parent = chain.last().filter(|_| !is_base).map(|parent| (saved, &parent.views));
+        self.seen.increments += usize::from(parent.is_some());
+        let (_, range) = ranges().nth(shard).unwrap();
+        let plan = image.plan_snapshot(range, parent);
+        let batches = plan.batches.into_iter().map(|(spine, batch)| (spine, Vec::from_iter(batch.flatten())));
+        let batches = batches.filter(|(_, chunks)| !chunks.is_empty()).collect();
+        Some((is_base, Snapshot { through: target, since: plan.since, views: plan.views, batches }))
+    }
+
+    fn end_checkpoint_if_whole(&mut self) {
+        if self.disks.pending.iter().all(Option::is_some) {
+            self.end_checkpoint();
+        }
+    }
+
+    fn end_checkpoint(&mut self) {
+        for (chain, pending) in self.disks.chains.iter_mut().zip(&mut self.disks.pending) {
+            let Some((is_base, snapshot)) = pending.take() else { continue };
+            if is_base {
                 chain.clear();
             }
-            self.seen.increments += usize::from(!chain.is_empty());
-            let plan = image.plan_snapshot(range, chain.last().map(|parent| (saved, &parent.views)));
-            let batches = plan.batches.into_iter().map(|(spine, batch)| (spine, Vec::from_iter(batch.flatten())));
-            let batches = batches.filter(|(_, chunks)| !chunks.is_empty()).collect();
-            chain.push(Snapshot { through: target, since: plan.since, views: plan.views, batches });
+            chain.push(snapshot);
         }
-        self.disks.saved = target;
+        self.disks.saved = self.disks.target;
         let oldest = self.disks.chains.iter().map(|chain| end_of(chain)).min().unwrap();
         self.disks.log.retain(|(_, batch)| batch.max_time() > oldest);
     }
@@ -121,6 +150,7 @@ impl Simulation<'_> {
             let wanted = worker.restorable();
             let mut restored = Vec::new();
             for (shard, range) in ranges().filter(|(_, range)| wanted.covers(*range)) {
+                self.disks.pending[shard] = None;
                 let chain = &self.disks.chains[shard];
                 if self.disks.is_scripted || self.random.random_bool(restoring) {
                     let chain = chain.iter().map(Snapshot::unread).collect();

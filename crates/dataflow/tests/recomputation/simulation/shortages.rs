@@ -53,27 +53,30 @@ impl Simulation<'_> {
         definitions: &'static [View],
         seen: &mut Seen,
     ) {
-        let mut run = Simulation::new(seed, weather, definitions, seen);
-        let refusal_odds = *[0.0003, 0.002, 0.01].choose(&mut run.random).unwrap();
+        Simulation::new(seed, weather, definitions, seen).run_short_of_memory(is_tight);
+    }
+
+    pub(super) fn run_short_of_memory(&mut self, is_tight: bool) {
+        let refusal_odds = *[0.0003, 0.002, 0.01].choose(&mut self.random).unwrap();
         let memory = Arc::new(Fickle { refusal_odds, is_tight, ..Fickle::default() });
-        run.memory = Some(memory.clone());
-        run.new_generation();
-        while run.committed.len() <= TICKS {
-            let commits = run.committed.len();
-            run.act();
-            if run.committed.len() > commits {
-                run.check_all();
-                run.clock += if run.random.random_bool(0.15) { RETRY_MS } else { 0 };
+        self.memory = Some(memory.clone());
+        self.new_generation();
+        while self.committed.len() <= TICKS {
+            let commits = self.committed.len();
+            self.act();
+            if self.committed.len() > commits {
+                self.check_all();
+                self.clock += if self.random.random_bool(0.15) { RETRY_MS } else { 0 };
             }
         }
         memory.is_over.store(true, Relaxed);
         // Each view that is built again may let the next one try.
         for _ in 0..3 {
-            run.settle();
-            run.clock += RETRY_MS;
-            run.open();
+            self.settle();
+            self.clock += RETRY_MS;
+            self.open();
         }
-        run.check_caught_up();
+        self.check_caught_up();
     }
 
     fn check_all(&mut self) {

@@ -20,6 +20,7 @@ use sql::{Error, Result, Scan, SignedStream};
 use tokio::sync::Notify;
 use trace::Updates;
 
+use super::layouts::Layouts;
 use super::{Announcement, Digest, FeedId, Interest, Reach, rows, sections};
 use crate::core::blocking;
 use crate::errors::{dropped, from_trace};
@@ -122,6 +123,7 @@ impl Pushed {
 
 impl Round {
     fn new(after: Time, through: Time, rows: Option<Vec<u8>>, queued_bytes: &Arc<AtomicUsize>) -> Arc<Self> {
+        assert!(after < through, "a round goes from {after} to {through}");
         let round = Self { after, through, rows, updates: OnceLock::new(), queued_bytes: queued_bytes.clone() };
         queued_bytes.fetch_add(round.size_bytes(), Relaxed);
         Arc::new(round)
@@ -226,7 +228,7 @@ impl Feeds {
     }
 
     /// Ends a round, in which all owners together have sent this node `part`.
-    pub fn deliver(&self, reach: &Reach, part: &[u8]) {
+    pub fn deliver(&self, reach: &Reach, layouts: &Layouts, part: &[u8]) {
         let sections = sections::read(part);
         let mut brought = BTreeMap::<FeedId, Option<Vec<u8>>>::new();
         for (feed, more) in sections.iter().flatten() {
@@ -242,9 +244,11 @@ impl Feeds {
                 continue;
             }
             let after = std::mem::replace(&mut feed.through, through);
-            let rows = if sections.is_some() { brought.remove(id) } else { Some(None) };
+            let is_whole = sections.is_some() && !layouts.is_disputed((feed.interest.arrangement, after));
+            let rows = if is_whole { brought.remove(id) } else { Some(None) };
             let round = rows.map(|rows| Round::new(after, through, rows, &self.queued_bytes));
             for queue in feed.queues.values_mut() {
+                assert!(queue.rounds.back().is_none_or(|last| last.through <= after), "rounds overlap after {after}");
                 queue.rounds.extend(round.clone());
                 woken.extend(queue.waiting.take_if(|_| round.is_some() || now >= queue.last_news + quiet_time));
             }
@@ -254,6 +258,13 @@ impl Feeds {
         }
         drop(state);
         woken.into_iter().for_each(Waker::wake);
+    }
+
+    /// Pushed rows count their times from the start of their span, so owners must serve each feed from just where it stands.
+    pub fn assert_served_from(&self, starts: BTreeMap<FeedId, Time>) {
+        for (id, feed) in self.state.lock().feeds.iter().filter(|(_, feed)| feed.stage == Stage::Standing) {
+            assert_eq!(starts.get(id), Some(&feed.through), "owners have lost the place of feed {id}");
+        }
     }
 
     fn drop_longest_queues(&self, state: &mut State) {
@@ -304,6 +315,7 @@ impl Feeds {
         let taken = Vec::from_iter(rounds.drain(..count));
         let after = taken.first().map_or(position, |first| first.after.max(position));
         let span = Span::changes(after, taken.last().map_or(*through, |last| last.through));
+        assert!(after < span.through, "a subscriber that has {after} is told of {}", span.through);
         let rows = taken.iter().all(|round| round.rows.is_some()).then_some(Pushed(taken));
         Poll::Ready(Some(Ok(News { span, rows })))
     }

@@ -17,12 +17,14 @@ use sql::budget::{self, Budget};
 use sql::{Catalog, Error, Result, Scan};
 use trace::{Read, Updates};
 
+use super::layouts::Layouts;
 use super::rows::Writer;
 use super::{Announcement, Digest, FeedId, Interest, Reach, sections};
 use crate::errors::from_trace;
-use crate::read::owner::{check_history, unless_unreadable};
+use crate::read::owner::{at_ticks, check_history, unless_unreadable};
 use crate::read::selection::{MAX_APPLIED_ROWS, column_of, columns_for, next_chunks};
 use crate::read::sieve::Sieve;
+use crate::read::ticks::RecentTicks;
 
 /// A round passes through at most so many of each worker's updates, which takes some tens of milliseconds. That is more than
 /// a full tick has.
@@ -154,20 +156,28 @@ impl Standing {
         self.groups.values().flat_map(|group| &group.entries).map(|entry| entry.size_bytes).sum()
     }
 
-    /// The sections for each node. An interest whose rows take more than `share_bytes` is left out.
+    /// The time after which each feed of `node` is served next.
+    pub fn starts_of(&self, node: usize) -> BTreeMap<FeedId, Time> {
+        let entries = self.groups.iter().flat_map(|((_, after), group)| group.entries.iter().map(|it| (it, *after)));
+        let feeds = entries.flat_map(|(entry, after)| entry.feeds.iter().map(move |feed| (*feed, after)));
+        feeds.filter(|((of, _), _)| *of == node).map(|((_, feed), after)| (feed, after)).collect()
+    }
+
+    /// The sections for each node, and the hot keys by which they were read. An interest whose rows take more than `share_bytes` is left out.
     pub fn read(
         &mut self,
         catalog: &Catalog,
         readers: BTreeMap<ArrangementId, Option<Readers>>,
+        recent_ticks: &RecentTicks,
         reach: &Reach,
         share_bytes: usize,
-    ) -> Vec<Bytes> {
+    ) -> (Vec<Bytes>, Layouts) {
         let has_changed = self.groups.values().any(|it| it.index.as_ref().is_none_or(|it| !it.undecoded.is_empty()));
         let mut room_bytes = if has_changed { self.max_bytes.saturating_sub(self.size_bytes()) } else { 0 };
         let workers = readers.values().flatten().next().map_or(0, Vec::len);
         let updates = workers * host::scaled(MAX_UPDATES_A_WORKER) as usize;
         let mut allowance = Allowance { updates, filter_time: MAX_FILTERS_TIME, share_bytes };
-        let mut parts = vec![Vec::new(); self.members];
+        let (mut parts, mut layouts) = (vec![Vec::new(); self.members], Layouts::default());
         // Those that keep up come before those that join from further back.
         let mut groups = Vec::from_iter(self.groups.iter_mut().filter(|((id, after), _)| *after < reach.through(*id)));
         groups.sort_by_key(|((_, after), _)| std::cmp::Reverse(*after));
@@ -177,6 +187,11 @@ impl Standing {
                 let width = readers.first().map_or(usize::MAX, |(reader, _)| reader.schema().columns().len());
                 group.prepare(width);
                 group.decode_filters(catalog, &mut room_bytes, &mut allowance);
+                layouts.note((arrangement, after), readers);
+                let readers = match readers.iter().any(|(reader, _)| reader.follows_the_clock) {
+                    true => &at_ticks(readers.clone(), after, &recent_ticks.between(after, read.through)?).ok()?,
+                    false => readers,
+                };
                 unless_unreadable(|| group.select(readers, read, &mut allowance)).ok().flatten()
             });
             let all = || (0..group.entries.len() as u64).map(|number| (number, Selected::left_out())).collect();
@@ -192,7 +207,7 @@ impl Standing {
                 }
             }
         }
-        parts.into_iter().map(Bytes::from).collect()
+        (parts.into_iter().map(Bytes::from).collect(), layouts)
     }
 }
 
@@ -273,9 +288,11 @@ impl Group {
     ) -> Result<Option<BTreeMap<u64, Selected>>> {
         let index = self.index.as_ref().expect("it has been prepared");
         let (after, through) = (read.after.expect("changes are read"), read.through);
+        assert!(after < through, "a round reads on from {after} to {through}");
         check_history(readers, after)?;
         let mut reads = Vec::new();
         for (reader, owned) in readers {
+            assert!(through <= reader.frontier || host::has_planted_bug(), "a view is read before it has {through}");
             // A row that moves with its key comes from two owners, and must be added up.
             let hot = reader.hot_keys(after, through);
             if hot.moves_in(after, through)
