@@ -111,6 +111,7 @@ def write_out(
         rig.sql(f"UPDATE parcels SET weight_g = weight_g + 1 WHERE parcel_id % 10 = {part}")
     measure(rig, f"{what}: backlog of updated rows", count, lambda: run("ALTER SINK s RESUME"))
     rig.check("parcels", rig.duck.from_arrow(rows_there()).order("ALL").to_arrow_table())
+    rig.sql("DROP SINK s")
     rig.sql("DROP TABLE parcels CASCADE")
 
 
@@ -183,6 +184,7 @@ def outage(rig: Rig, broker: Broker, rounds: int, repeats: int) -> None:
             print_row("Catching up", f"{messages:,}", f"{messages / (time.monotonic() - began):,.0f}", "")
         for name, query in VIEWS.items():
             rig.check(name, rig.answer(query))
+        rig.sql("DROP SINK IF EXISTS s")
         rig.sql("DROP TABLE parcels CASCADE")
 
 

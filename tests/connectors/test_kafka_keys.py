@@ -1,6 +1,10 @@
 """A message's key decides its partition and what compaction keeps. Neither may cost a source or a sink a row."""
 
 # ruff: noqa: F811
+import collections
+import json
+import re
+
 import psycopg
 import pytest
 from harness import eventually
@@ -66,7 +70,7 @@ def test_a_key_that_two_partitions_may_spell_apart_stops_the_source(node, broker
     node.sql("ALTER SOURCE s RESUME")
     comes_to_have(node, [])
     create(node, topic, "id TEXT PRIMARY KEY", upsert)
-    eventually(lambda: sorted((node.sql("SELECT position FROM system.sources")[0][0] or "").replace(",", "").split()) == ["0:1", "1:1"])
+    has_read_all(node, topic)
     comes_to_have(node, [(new,)])
 
 
@@ -84,3 +88,68 @@ def test_a_sink_of_signed_changes_is_refused_a_compacted_topic(node, broker):
     node.sql(create.format(", envelope = 'upsert'"))
     node.sql("DROP SINK feed")
     node.sql("DROP TABLE stock")
+
+
+def send_by_hash(topic, version):
+    """Sends 40 keys, each to the partition that the producer chooses."""
+    producer = topic.producer()
+    eventually(lambda: len(producer.list_topics(topic.name, timeout=30).topics[topic.name].partitions) == topic.partitions)
+    for id in range(40):
+        producer.produce(topic.name, json.dumps({"id": id, "version": version}), str(id))
+    assert producer.flush(60) == 0
+
+
+VERSIONS = "id INT PRIMARY KEY, version INT"
+
+
+def has_only(node, version):
+    comes_to_have(node, [(40,)], f"count(*) FILTER (WHERE version = {version})")
+
+
+def has_read_all(node, topic):
+    def messages_read():
+        position = node.sql("SELECT position FROM system.sources")[0][0] or ""
+        return sum(int(offset) for offset in re.findall(r":(\d+)", position))
+
+    sent = len(topic.messages())
+    eventually(lambda: messages_read() == sent)
+
+
+@pytest.mark.parametrize("partitions", [1, 2])
+def test_a_new_source_is_refused_keys_that_have_moved(node, broker, partitions):
+    topic, upsert = broker.topic(partitions), "envelope = 'upsert'"
+    send_by_hash(topic, 1)
+    topic.grow(3)
+    ends = collections.Counter(message.partition() for message in topic.messages())
+    send_by_hash(topic, 2)
+    with pytest.raises(psycopg.errors.DataException, match="(?s)order is not known.*resend = true.*start_offset"):
+        create(node, topic, VERSIONS, upsert)
+    create(node, topic, VERSIONS, f"{upsert}, start_offset = '0:{ends[0]} 1:{ends[1]} 2:0'")
+    has_only(node, 2)
+    create(node, topic, VERSIONS, f"{upsert}, resend = true")
+    has_read_all(node, topic)
+    send_by_hash(topic, 3)
+    has_only(node, 3)
+
+
+def test_a_source_that_was_behind_when_keys_moved_does_not_take_the_new_number_on_trust(node, broker):
+    topic = broker.topic(2)
+    create(node, topic, VERSIONS, "envelope = 'upsert', resend = true")
+    node.sql("ALTER SOURCE s PAUSE")
+    send_by_hash(topic, 1)
+    topic.grow(3)
+    send_by_hash(topic, 2)
+    with pytest.raises(psycopg.errors.DataException, match="order is not known"):
+        node.sql("ALTER SOURCE s SET (partitions = 3)")
+    node.sql("ALTER SOURCE s SET (partitions = 3, resend = true)")
+    node.sql("ALTER SOURCE s RESUME")
+    has_read_all(node, topic)
+    send_by_hash(topic, 3)
+    has_only(node, 3)
+
+    topic.grow(5)
+    send_by_hash(topic, 4)
+    assert "from 3 to 5" in why_stopped(node)
+    node.sql("ALTER SOURCE s SET (partitions = 5)")
+    node.sql("ALTER SOURCE s RESUME")
+    has_only(node, 4)

@@ -288,7 +288,8 @@ def test_create_sink_needs_the_right_to_read_its_topic(node, start_kafka):
     with pytest.raises(psycopg.Error, match="right to read"):
         create_with("write")
     create_with("read")
-    node.sql("DROP TABLE written CASCADE")
+    node.sql("DROP SINK out")
+    node.sql("DROP TABLE written")
 
 
 def test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory(start_cluster, broker):

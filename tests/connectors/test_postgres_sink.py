@@ -107,7 +107,8 @@ def test_a_text_may_be_spelled_anew_by_its_column_but_not_cut(node, server):
         node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
         assert f"would round or cut {cut}" in failure(node)
         assert server.sql("SELECT id FROM t") == [(1,)]
-        node.sql("DROP TABLE t CASCADE")
+        node.sql("DROP SINK s")
+        node.sql("DROP TABLE t")
 
 
 def test_so_may_a_value_of_another_type_that_is_read_as_a_time(node, server):
@@ -125,7 +126,8 @@ def test_so_may_a_value_of_another_type_that_is_read_as_a_time(node, server):
         node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
         assert f"would round or cut {cut}" in failure(node)
         assert server.sql("SELECT id FROM t") == [(1,)]
-        node.sql("DROP TABLE t CASCADE")
+        node.sql("DROP SINK s")
+        node.sql("DROP TABLE t")
 
 
 def test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all(node, server):
@@ -148,7 +150,8 @@ def test_a_value_of_any_other_type_is_delivered_whole_or_not_at_all(node, server
         node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
         assert f"would round or cut {cut}" in failure(node)
         assert server.sql("SELECT id FROM t ORDER BY 1") == [(0,), (1,)]
-        node.sql("DROP TABLE t CASCADE")
+        node.sql("DROP SINK s")
+        node.sql("DROP TABLE t")
 
 
 def test_a_column_of_another_type_takes_what_it_can_hold(node, server):
@@ -221,7 +224,8 @@ def test_rows_whose_keys_are_equal_only_there_do_not_overwrite_each_other(node, 
         node.sql("UPDATE t SET n = n + 10")
         expected = server.sql(f"VALUES (11, '{keys[0]}'::{theirs}::text), (12, '{keys[1]}'::{theirs}::text)")
         assert delivered(node, server, "n, k::text") == expected
-        node.sql("DROP TABLE t CASCADE")
+        node.sql("DROP SINK s")
+        node.sql("DROP TABLE t")
 
 
 @pytest.mark.parametrize("action", ["", "ON DELETE RESTRICT", "ON DELETE CASCADE", "ON DELETE SET NULL ON UPDATE CASCADE"])

@@ -88,6 +88,7 @@ def test_an_outbox_outlasts_a_machines_loss_and_a_restart_of_all_and_is_then_emp
         rounds.write()
     assert node.sql("SELECT relname FROM pg_class WHERE relname LIKE '%outbox%'") == []
     node.sql("DROP SINK s")
+    node.sql("DROP SINK p")
     node.sql("DROP TABLE t CASCADE")
     eventually(lambda: not outboxes(node), what="the end of the outboxes")
 

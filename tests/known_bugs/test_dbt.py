@@ -5,10 +5,7 @@ import shutil
 import subprocess
 
 from harness import ROOT, require
-from harness.known import KnownIssue, certain_known_issue
 from harness.upstream import Upstream
-
-pytestmark = certain_known_issue
 
 SINKS = "SELECT name FROM system.sinks"
 
@@ -25,7 +22,5 @@ def test_dbt_keeps_the_sink_of_a_model_that_it_replaces(start_cluster, tmp_path)
         server.sql("CREATE TABLE live (customer INT PRIMARY KEY, orders BIGINT)")
         node.sql(f"CREATE SINK s FROM marts.live INTO POSTGRES (connection = '{server.url}', table = 'live', key = 'customer')")
         assert node.sql(SINKS) == [("s",)]
-        # To refuse would keep it too.
         subprocess.run(command, cwd=project, env=environment, check=False)
-        if not node.sql(SINKS):
-            raise KnownIssue
+        assert node.sql(SINKS) == [("s",)]

@@ -80,13 +80,15 @@ def test_all_nodes_start_on_another_build_unnamed_and_keep_no_result_of_the_last
     assert node.sql(query) == node.sql("SELECT * FROM negative_rows('names')") == []
 
 
-def test_kafka_sinks_go_on_through_a_named_upgrade_and_a_views_says_what_to_do_after_another(start_cluster, other, broker):
+def test_kafka_sinks_go_on_through_a_named_upgrade_and_by_the_difference_after_another(start_cluster, other, broker):
     cluster = start_cluster(nodes=2, workers=1)
-    node, of_table, of_view = cluster[0], broker.topic(), broker.topic()
+    node, of_table, of_view, by_key, cut = cluster[0], *(broker.topic() for _ in range(4))
     node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
     node.sql(f"CREATE SINK of_table FROM t INTO KAFKA ({of_table.options})")
-    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({of_view.options})")
-    wait_delivered(node, 2)
+    node.sql(f"CREATE SINK of_view FROM v INTO KAFKA ({of_view.options})")
+    node.sql(f"CREATE SINK by_key FROM v INTO KAFKA ({by_key.options}, envelope = 'upsert', key = 'sum')")
+    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({cut.options})")
+    wait_delivered(node, 4)
 
     for each in cluster.nodes:
         builds.install(each, other)
@@ -96,18 +98,22 @@ def test_kafka_sinks_go_on_through_a_named_upgrade_and_a_views_says_what_to_do_a
         each.flags = [flag for flag in each.flags if not str(flag).startswith("--upgrade")]
     cluster.restart_all()
     node.sql("INSERT INTO t VALUES (2)")
-    wait_delivered(node, 2)
+    wait_delivered(node, 4)
+    by_key.send(("another's", {}))
+    cut.delete_before(1)
 
     for each in cluster.nodes:
         builds.install(each, BINARY)
     cluster.restart_all()
     node.sql("INSERT INTO t VALUES (4)")
-    why = eventually(lambda: "upgrade" in (why := failure(node)) and why, what="the sink's error")
-    assert "DROP SINK" in why and "replace = true" in why and "Subscribe" not in why
-    assert [*times_in(of_view).values()] == [[(1, 1)], [(1, -1), (3, 1)]]
+    why = eventually(lambda: "does not have all its rows" in (why := failure(node)) and why, what="the sink's error")
+    assert "upgrade" in why and "DROP SINK" in why and "replace = true" in why and "Subscribe" not in why
+    assert sorted((it["row"]["sum"], it["diff"]) for it in cut.values()) == [(1, -1), (3, 1)]
 
     node.sql("DROP SINK s")
-    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({of_view.options}, replace = true)")
-    wait_delivered(node, 2)
-    assert [(it["row"]["sum"], it["diff"]) for it in of_view.values()[3:]] == [(7, 1)]
+    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({cut.options}, replace = true)")
+    wait_delivered(node, 4)
+    assert [(it["row"]["sum"], it["diff"]) for it in cut.values()[2:]] == [(7, 1)]
+    assert [*times_in(of_view).values()] == [[(1, 1)], [(1, -1), (3, 1)], [(3, -1), (7, 1)]]
+    assert by_key.values() == [{"sum": 1}, None, {"sum": 3}, {}, None, {"sum": 7}]
     assert [*times_in(of_table).values()] == [[(1, 1)], [(2, 1)], [(4, 1)]]

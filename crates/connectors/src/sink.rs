@@ -3,9 +3,13 @@
 //! The destination commits a time together with its changes, and is the only judge of what it has. A writer first fences
 //! the one before it, and then goes on from that time. The cluster keeps all changes after a time that the destination has
 //! confirmed, as history or in an [`outbox`]. So nothing is skipped however long either side is down. A quota bounds that backlog.
+//!
+//! What a sink has written at a time is its relation's version of that time, in that version's types. So it crosses to the next by
+//! the difference, whatever it has been through. If history is lost, it starts over: the destination is made equal to a snapshot.
 
 mod census;
 mod columns;
+pub(crate) mod net;
 pub(crate) mod outbox;
 pub(crate) mod pairs;
 pub mod postgres;
@@ -18,7 +22,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use node::{Change, Start, Time};
-use sql::{Error, Result, Role, SqlState, System};
+use sql::{Connector, Error, Result, Role, SqlState, System};
 
 pub(crate) use self::columns::Columns;
 use self::outbox::Feed;
@@ -38,11 +42,16 @@ const SLOW_COMMIT: Duration = Duration::from_secs(2);
 
 /// One writer's connection to a destination. After any error it is dropped, and what it has not committed is lost.
 pub(crate) trait Destination: Sized {
-    /// Whether a snapshot replaces all that it has, so that it can do without lost history.
+    /// Whether a snapshot replaces all that it has, so that it needs no record of what it was given.
     const CAN_START_OVER: bool;
 
     /// Fences every earlier writer. Also gives what has been committed.
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)>;
+
+    /// Readies it for a snapshot that takes the place of what it has been given.
+    async fn start_over(&mut self, _: &Task, _: &Columns) -> Result<()> {
+        Ok(())
+    }
 
     /// Whether several times may be written as one.
     fn merges(&self) -> bool;
@@ -62,6 +71,8 @@ pub(crate) trait Destination: Sized {
 pub(crate) struct Step {
     pub time: Time,
     pub is_snapshot: bool,
+    /// As in [`Change`].
+    pub has_two_types: bool,
 }
 
 /// Tells a sink from an earlier one of its name, and from its copy in a cluster that was restored from a backup.
@@ -85,6 +96,14 @@ const NOT_UNIQUE: SqlState = SqlState::CARDINALITY_VIOLATION;
 const OWED: SqlState = SqlState::DATA_EXCEPTION;
 
 pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
+    let attached;
+    let task = if task.connector.awaits_relation() {
+        task.alter(|catalog, sink| catalog.find_awaited(sink)).await?;
+        attached = Task { connector: task.current(&*task.node.catalog().await?)?.clone(), ..task.fork() };
+        &attached
+    } else {
+        task
+    };
     let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
     let catalog = task.node.catalog().await?;
     let unreadable = || Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read");
@@ -94,20 +113,26 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
     let sink = Identity { id: task.connector.id, created };
     note_if_missing(task, vec![columns.primary_key_note()]).await?;
     let checked_key = checked_key(task.connector.system, &task.options, &columns)?;
-    let mut has_started_over = false;
+    // Why it starts over, once it does.
+    let has_moved = task.connector.notes.contains_key(Connector::MOVED_NOTE);
+    let mut loss = has_moved.then(|| Error::new(node::OUT_OF_RANGE, "its relation was dropped and created again"));
     loop {
         let held = task.node.sink_position(sink.id).unwrap_or(created);
         if held == node::RELEASED {
             return Err(Failure::Stop(quota::exceeded()));
         }
-        let (destination, delivered) = match D::open(task, &columns, sink).await {
+        let (mut destination, delivered) = match D::open(task, &columns, sink).await {
             Err(error) if error.sqlstate == DIVERGED && !D::CAN_START_OVER => return Err(Failure::Stop(error)),
             opened => opened?,
         };
         let start = match start_of::<D>(sink, held, delivered, skips_snapshot(&task.options)?)? {
-            Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
-            Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,
-            start => start,
+            start if loss.is_none() => start,
+            Start::After(_) => {
+                let detail = loss.as_ref().map(|loss| format!("It had to start over, because {}.", loss.message));
+                destination.start_over(task, &columns).await.map_err(|error| Error { detail, ..error })?;
+                Start::Snapshot
+            }
+            _ => Start::Snapshot,
         };
         let feed = Feed {
             node: task.node.clone(),
@@ -116,8 +141,8 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             merge: destination.merges(),
             checked_key: checked_key.clone(),
         };
-        let mut delivery = Delivery { task, destination, committed: None, has_read: false };
-        let Err(error) = delivery.follow(&feed, start).await;
+        let mut delivery = Delivery { task, destination, committed: None, has_read: false, has_committed: false };
+        let Err(error) = delivery.follow(&feed, start, held).await;
         if error.sqlstate == RETRACTED {
             return Err(Failure::Stop(error));
         }
@@ -126,37 +151,47 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             let hint = "Mend the rows, and then let the sink pass over that time: ALTER SINK ... SET (merge = true), and RESUME.";
             return Err(Failure::Stop(error.with_hint(hint)));
         }
-        if !D::CAN_START_OVER && delivery.committed.is_some() && error.hint.as_deref() == Some(Start::SNAPSHOT_HINT) {
-            let hint = "The sink can't go on. DROP SINK, and create it again with a new topic, or with replace = true if its consumers can take a second snapshot.";
-            return Err(error.with_hint(hint).into());
-        }
-        let is_of_a_past_time = error.sqlstate == node::OUT_OF_RANGE || error.sqlstate.as_str().starts_with("22");
-        if is_of_a_past_time && error.hint.is_none() && delivery.committed.is_some() && !feed.merge {
+        // Its latest version has all the sink's columns, so one on the way there has lacked some.
+        let is_latest = task.node.known_catalog().current(from).is_some_and(|it| it.id == relation.id);
+        let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && (is_latest || !delivery.has_read);
+        let has_diverged = error.sqlstate == DIVERGED && D::CAN_START_OVER;
+        let is_lost = error.sqlstate == node::OUT_OF_RANGE || has_diverged || is_of_another_shape;
+        let is_of_a_past_time = is_lost || error.sqlstate.as_str().starts_with("22") && error.hint.is_none();
+        // Otherwise some of the times that it would pass over can be given, so that is for its owner to decide.
+        let has_only_snapshots = error.hint.as_deref() == Some(Start::SNAPSHOT_HINT);
+        if is_of_a_past_time && delivery.committed.is_some() && !feed.merge && !has_only_snapshots {
             let hint = "Once its relation can be read again, ALTER SINK ... SET (merge = true) passes over the times at which it could not.";
             return Err(error.with_hint(hint).into());
         }
-        // It has the columns of the latest version, and the one at its time, or one on its way from there, had other types.
-        let is_latest = task.node.known_catalog().current(from).is_some_and(|it| it.id == relation.id);
-        let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && (is_latest || !delivery.has_read);
-        let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate) || is_of_another_shape;
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
         let is_unreadable =
             matches!(start, Start::SnapshotAt(_)) && (has_bad_rows || !delivery.has_read && !is_passing);
-        if std::mem::replace(&mut has_started_over, true) || !(is_lost && D::CAN_START_OVER || is_unreadable) {
+        if loss.is_some() || !(is_lost || is_unreadable) {
             return Err(error.into());
         }
+        loss = Some(error);
     }
 }
 
 /// Gives a sink or a source of an earlier release the `notes` that a new one gets when it is created.
 pub(crate) async fn note_if_missing(task: &Task, mut notes: Vec<(String, String)>) -> Result<()> {
     notes.retain(|(name, _)| !task.connector.notes.contains_key(name));
-    let add = |_: &mut _, sink: &mut sql::Connector| {
+    let add = |_: &mut _, sink: &mut Connector| {
         notes.iter().for_each(|(name, value)| _ = sink.notes.entry(name.clone()).or_insert_with(|| value.clone()));
         Ok(())
     };
     if notes.is_empty() { Ok(()) } else { task.alter(add).await }
+}
+
+/// Removes a note that this attempt has acted on, unless it has been given another value since.
+pub(crate) async fn use_up_note(task: &Task, name: &str) -> Result<()> {
+    let Some(read) = task.connector.notes.get(name) else { return Ok(()) };
+    let remove = |_: &mut _, sink: &mut Connector| {
+        sink.notes.retain(|other, value| other != name || value != read);
+        Ok(())
+    };
+    task.alter(remove).await
 }
 
 /// Whether it delivers only the changes after its creation.
@@ -222,10 +257,13 @@ struct Delivery<'a, D> {
     committed: Option<Time>,
     /// Whether the subscription has given anything.
     has_read: bool,
+    /// Until it has, the last attempt's error stays on show.
+    has_committed: bool,
 }
 
 impl<D: Destination> Delivery<'_, D> {
-    async fn follow(&mut self, feed: &Feed, start: Start) -> Result<Infallible> {
+    /// The destination is known to have had the time that is `held`.
+    async fn follow(&mut self, feed: &Feed, start: Start, held: Time) -> Result<Infallible> {
         let Task { node, connector, .. } = self.task;
         if let Start::After(time) = start {
             self.committed = Some(time);
@@ -234,12 +272,15 @@ impl<D: Destination> Delivery<'_, D> {
         let mut changes = feed.changes(start);
         // When the open transaction got its first rows, and their time.
         let mut unsaved: Option<(Instant, Time)> = None;
+        // Changes that are merged may be of any time after this.
+        let mut last_time = self.committed.unwrap_or(held);
         let mut last_commit = Instant::now();
         while let Some(Change { time, complete, rows, has_more }) = changes.try_next().await? {
             self.has_read = true;
-            let step = Step { time, is_snapshot: self.committed.is_none() };
+            let step = Step { time, is_snapshot: self.committed.is_none(), has_two_types: false };
             if rows.num_rows() > 0 {
-                let (_, oldest) = *unsaved.get_or_insert((Instant::now(), time));
+                let made = if feed.merge || step.is_snapshot { last_time } else { time };
+                let (_, oldest) = *unsaved.get_or_insert((Instant::now(), made));
                 self.report(Some(oldest), rows.num_rows() as u64);
                 self.destination.write(step, rows).await?;
             }
@@ -247,9 +288,10 @@ impl<D: Destination> Delivery<'_, D> {
                 continue;
             }
             self.destination.end_time(step).await?;
+            last_time = time;
             let is_due = match unsaved {
                 Some((began, _)) => !has_more || began.elapsed() >= MAX_TRANSACTION_AGE,
-                None => last_commit.elapsed() >= HEARTBEAT,
+                None => !self.has_committed || last_commit.elapsed() >= HEARTBEAT,
             };
             if is_due || step.is_snapshot {
                 self.report(Some(unsaved.take().map_or(time, |(_, oldest)| oldest)), 0);
@@ -265,9 +307,12 @@ impl<D: Destination> Delivery<'_, D> {
                     commit.as_mut().await?;
                 }
                 drop(commit);
-                self.committed = Some(time);
+                (self.committed, self.has_committed) = (Some(time), true);
                 last_commit = Instant::now();
                 node.advance_sink(connector.id, time);
+                if step.is_snapshot {
+                    use_up_note(self.task, Connector::MOVED_NOTE).await?;
+                }
                 if node.sink_position(connector.id) == Some(node::RELEASED) {
                     return Err(quota::exceeded());
                 }
@@ -281,12 +326,16 @@ impl<D: Destination> Delivery<'_, D> {
     }
 
     fn report(&self, behind_since: Option<Time>, records: u64) {
-        self.task.report(Progress {
-            state: if self.committed.is_some() { "running" } else { "snapshotting" },
-            position: self.committed.map_or_else(String::new, |time| time.to_string()),
-            behind_since: behind_since.map(moment),
-            records,
-        });
+        let report = if self.has_committed { Task::report } else { Task::report_attempt };
+        report(
+            self.task,
+            Progress {
+                state: if self.committed.is_some() { "running" } else { "snapshotting" },
+                position: self.committed.map_or_else(String::new, |time| time.to_string()),
+                behind_since: behind_since.map(moment),
+                records,
+            },
+        );
     }
 }
 

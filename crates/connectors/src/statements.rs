@@ -145,7 +145,7 @@ impl Execution<'_> {
         let draft = self.with_new(catalog, id, &kept, &Checked::default())?.catalog;
         let draft = draft.as_ref().unwrap_or(catalog);
         let checked = self.check(draft, draft.connector(self.object, self.name)?, None).await?;
-        kept.options.remove(REPLACE_OPTION);
+        kept.options.retain(|name, _| is_kept(name));
         let of_table = self.commit_altered(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
         let outcome = loaded(self.frontend, id, None).await;
         if outcome.is_err() {
@@ -251,7 +251,7 @@ impl Execution<'_> {
         let Checked { tasks, notes, notices } = self.check(catalog, &draft, Some(existing)).await?;
         let set = |connector: &mut Connector| {
             connector.options.extend(options.clone());
-            connector.options.remove(REPLACE_OPTION);
+            connector.options.retain(|name, _| is_kept(name));
             connector.notes.extend(notes.clone());
             // Leave to replace a destination is for what that has now, so it must not wait for the next connection.
             connector.reloads += u32::from(notes.contains_key(Connector::REPLACES_NOTE));
@@ -351,6 +351,11 @@ impl Execution<'_> {
     }
 }
 
+/// The others hold only for the statement that has them.
+fn is_kept(option: &str) -> bool {
+    ![REPLACE_OPTION, kafka::source::RESEND_OPTION].contains(&option)
+}
+
 /// Runs one statement that changes the catalog, and gives what it has created.
 pub(crate) fn apply(catalog: &mut Catalog, statement: &str) -> Result<Option<RelationId>> {
     let altered = altered_by(catalog, statement)?;
@@ -372,7 +377,10 @@ pub(crate) fn parse_change(statement: &str) -> Result<sql::Alter> {
 /// `catalog` without a connector, and without a source's table or schema.
 fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
     let Some(connector) = catalog.connector_by_id(id) else { return Ok(changed_to(catalog.clone())) };
-    let mut dropped = changed_to(catalog.without_connector(id));
+    let sinks = if cascade { catalog.sinks_made_from(connector.tables()) } else { Vec::new() };
+    let mut dropped =
+        changed_to(sinks.iter().fold(catalog.without_connector(id), |rest, sink| rest.without_connector(sink.id)));
+    dropped.notices.extend(sinks.iter().map(|sink| sql::Notice::Info(format!("drop cascades to sink {}", sink.name))));
     let tables = connector.tables().iter().filter_map(|table| Some(catalog.current(*table)?.qualified.sql()));
     let tables = Vec::from_iter(tables).join(", ");
     let has_schema = connector.object() == ConnectorObject::Source && connector.system == System::Postgres;

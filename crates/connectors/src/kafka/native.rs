@@ -81,6 +81,13 @@ pub fn partition_of(key: &[u8], count: i32) -> i32 {
     unsafe { c::rd_kafka_msg_partitioner_murmur2(null(), start, key.len(), count.max(1), null_mut(), null_mut()) }
 }
 
+/// The one that librdkafka's clients choose by default.
+pub fn partition_by_crc(key: &[u8], count: i32) -> i32 {
+    let start = key.as_ptr().cast();
+    // SAFETY: It reads only the key, and divides by the count.
+    unsafe { c::rd_kafka_msg_partitioner_consistent(null(), start, key.len(), count.max(1), null_mut(), null_mut()) }
+}
+
 /// Where a partition ended, by the broker that answered the last fetch.
 pub fn fetched_end(client: &Client<Context>, topic: &str, partition: i32) -> KafkaResult<i64> {
     let (name, mut end) = (CString::new(topic)?, 0);

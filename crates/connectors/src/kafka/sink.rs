@@ -2,7 +2,10 @@
 //!
 //! A topic has one transactional id. A writer that takes it up fences the last, whose open transaction is then settled.
 //! Only after that does it read from the progress topic where to go on.
+//!
+//! A sink that has lost the history after that time reads its topic, and sends the difference between that and a snapshot.
 
+mod consumer;
 mod ends;
 mod settings;
 mod spread;
@@ -13,6 +16,7 @@ use arrow::array::RecordBatch;
 use node::Time;
 use sql::{Connector, ConnectorObject, Result, System};
 
+use self::consumer::{Consumer, Purpose};
 pub(super) use self::ends::Ends;
 use self::settings::Settings;
 pub(crate) use self::settings::unique_key;
@@ -26,6 +30,7 @@ use crate::kinds::{Checked, New};
 use crate::options::Options;
 use crate::sink::{self, Columns, Delivered, Destination, Identity, REPLACE_OPTION, Step, occupied};
 use crate::task::Task;
+use crate::verify::tally::Tally;
 
 /// Has the time of a restored sink's creation, once the other notes describe its own topic.
 const SETTLED_NOTE: &str = "settled";
@@ -87,6 +92,8 @@ pub(crate) struct Sink {
     writer: OnThread<Writer>,
     identity: Identity,
     merges: bool,
+    /// While a snapshot is compared with what the topic has.
+    consumer: Option<Consumer>,
 }
 
 impl Destination for Sink {
@@ -102,7 +109,7 @@ impl Destination for Sink {
         let replaces = task.connector.notes.contains_key(Connector::REPLACES_NOTE);
         let delivered = writer.call(move |writer| writer.take_over(identity, replaces)).await?;
         if delivered.as_ref().is_some_and(|last| last.sink != identity) {
-            return Ok((Self { writer, identity, merges }, delivered));
+            return Ok((Self { writer, identity, merges, consumer: None }, delivered));
         }
         let mut spread = Spread::noted(&task.connector);
         if is_unsettled(&task.connector) {
@@ -116,7 +123,16 @@ impl Destination for Sink {
         }
         let spread = writer.call(move |writer| writer.spread_keys(spread)).await?;
         sink::note_if_missing(task, spread.map(Spread::note).into_iter().collect()).await?;
-        Ok((Self { writer, identity, merges }, delivered))
+        Ok((Self { writer, identity, merges, consumer: None }, delivered))
+    }
+
+    async fn start_over(&mut self, task: &Task, columns: &Columns) -> Result<()> {
+        let sink = task.current(&*task.node.catalog().await?)?.clone();
+        let ends = self.writer.call(|writer| Ok(writer.ends.clone())).await?;
+        // All earlier writers have been fenced, so every committed message counts.
+        let consumer = Consumer::new(Settings::of(&task.options, columns)?, sink, Time::MAX, Purpose::GoingOn);
+        self.consumer = Some(consumer.read(ends).await?);
+        Ok(())
     }
 
     fn merges(&self) -> bool {
@@ -124,12 +140,21 @@ impl Destination for Sink {
     }
 
     async fn write(&mut self, step: Step, rows: RecordBatch) -> Result<()> {
-        self.writer.call(move |writer| writer.write(step, &rows)).await
+        match &mut self.consumer {
+            Some(consumer) => node::in_place(rows.get_array_memory_size(), || consumer.expect(&rows)),
+            None => self.writer.call(move |writer| writer.write(step, &rows)).await,
+        }
     }
 
     async fn end_time(&mut self, step: Step) -> Result<()> {
-        let identity = self.identity;
-        self.writer.call(move |writer| writer.end_time(identity, step)).await
+        let (identity, mut tally) = (self.identity, self.consumer.take().map(|consumer| consumer.tally));
+        let end = move |writer: &mut Writer| {
+            while let Some(differences) = tally.as_mut().map_or(Ok(None), Tally::next_differences)? {
+                differences.iter().try_for_each(|difference| writer.correct(step, difference))?;
+            }
+            writer.end_time(identity, step)
+        };
+        self.writer.call(end).await
     }
 
     async fn commit(&mut self, time: Time) -> Result<()> {

@@ -28,7 +28,10 @@ pub struct Columns {
 impl Columns {
     /// Also gives what the catalog is to keep of them.
     pub fn of_new(new: &New) -> Result<(Self, Vec<(String, String)>)> {
-        let relation = new.from.as_ref().ok_or_else(|| Error::internal("a sink has a relation"))?;
+        let relation = new
+            .from
+            .as_ref()
+            .ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "the sink's relation can't be read"))?;
         if let Some(sink) = &new.existing {
             return Ok((Self::of(sink, relation)?, Vec::new()));
         }

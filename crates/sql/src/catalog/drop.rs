@@ -1,5 +1,7 @@
 //! `DROP`, of anything: what goes along, and what stands in the way.
 
+mod sinks;
+
 use std::collections::BTreeSet;
 
 use repr::RelationId;
@@ -75,7 +77,7 @@ impl Catalog {
 
     /// Drops relations and objects, with their indexes and all that they own.
     pub fn drop_ids(&self, mut ids: BTreeSet<RelationId>, cascade: bool) -> Result<Altered> {
-        let nodes = self.nodes();
+        let (nodes, are_replaced) = (self.nodes(), cascade && self.are_backups(&ids));
         let mut notices = Vec::new();
         loop {
             let (gone, left): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| ids.contains(&node.id));
@@ -128,7 +130,9 @@ impl Catalog {
             .iter()
             .filter(|node| ids.contains(&node.id))
             .flat_map(|node| node.lineage.into_iter().flat_map(|lineage| [node.id, lineage]));
-        catalog.drop_from_connectors(&lineages.collect(), cascade, &mut notices)?;
+        let lineages = lineages.collect();
+        catalog.spare_sinks(&lineages, are_replaced, &mut notices)?;
+        catalog.drop_from_connectors(&lineages, cascade, &mut notices)?;
         ids.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
         Ok(Altered { catalog: (!ids.is_empty()).then_some(catalog), created: None, notices })

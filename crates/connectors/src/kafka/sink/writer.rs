@@ -17,6 +17,7 @@ use crate::kafka::encode::{Objects, put_change, put_event};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::progress::{self, Entry};
 use crate::kafka::{Context, Envelope, FIRST_WAIT, Reports, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
+use crate::sink::net::Net;
 use crate::sink::pairs::{Pair, Pairs};
 use crate::sink::{Delivered, Identity, RETRACTED, Step, diffs};
 use crate::verify::tally::Difference;
@@ -55,7 +56,9 @@ pub struct Writer {
     in_transaction: bool,
     /// Of the time that is being written: how many messages it has so far,
     messages: u64,
-    /// and the changes that wait for others of their key.
+    /// the changes that wait to be cancelled, if they have two types,
+    net: Option<Net>,
+    /// and those that wait for others of their key.
     pairs: Option<Pairs>,
     /// The last time that has ended, with its number of messages, until the progress topic is sent it.
     unnoted: Option<(Time, u64)>,
@@ -106,6 +109,7 @@ impl Writer {
             queued_bytes: (message_bytes > MAX_QUEUED_BYTES).then_some(0),
             in_transaction: false,
             messages: 0,
+            net: None,
             pairs: None,
             unnoted: None,
             value: Vec::new(),
@@ -183,33 +187,36 @@ impl Writer {
             json.clear();
             objects.put_some(self.settings.key.iter().copied(), row, &mut key);
             objects.put_row(row, &mut json);
-            if self.settings.envelope == Envelope::None {
-                self.send_row(step, partition, &key, &json, diff)?;
-                continue;
-            }
             key.extend(partition.to_le_bytes());
-            if step.is_snapshot {
-                self.send_pair(step, &Pair { key: &key, before: None, after: Some(&json) })?;
-            } else {
-                self.pairs.get_or_insert_default().push(&key, &json, diff)?;
+            match step.has_two_types {
+                true => self.net.get_or_insert_default().push(&key, &json, diff)?,
+                false => self.add(step, &key, &json, diff)?,
             }
         }
         Ok(())
     }
 
-    /// Sends what gives consumers the rows that are here, in place of those that are there. Its key ends in its partition.
-    pub fn correct(&mut self, step: Step, Difference { key, here, there, count, .. }: &Difference) -> Result<()> {
-        if self.settings.envelope != Envelope::None {
-            return self.send_pair(step, &Pair { key, before: there.as_deref(), after: here.as_deref() });
+    /// Here and below, a key ends in its partition.
+    fn add(&mut self, step: Step, key: &[u8], row: &[u8], diff: i64) -> Result<()> {
+        if self.settings.envelope == Envelope::None {
+            self.send_row(step, key, row, diff)
+        } else if step.is_snapshot {
+            self.send_pair(step, &Pair { key, before: None, after: Some(row) })
+        } else {
+            self.pairs.get_or_insert_default().push(key, row, diff)
         }
-        let (key, partition) = key.split_last_chunk().expect("it has been added");
+    }
+
+    /// Adds what gives consumers the rows that are here, in place of those that are there.
+    pub fn correct(&mut self, step: Step, Difference { key, here, there, count, .. }: &Difference) -> Result<()> {
         let mut rows = here.iter().map(|row| (row, *count)).chain(there.iter().map(|row| (row, -count)));
-        rows.try_for_each(|(row, diff)| self.send_row(step, i32::from_le_bytes(*partition), key, row, diff))
+        rows.try_for_each(|(row, diff)| self.add(Step { is_snapshot: false, ..step }, key, row, diff))
     }
 
     /// With no envelope, or as an addition.
-    fn send_row(&mut self, step: Step, partition: i32, key: &[u8], row: &[u8], diff: i64) -> Result<()> {
-        let key = Some(key).filter(|_| !self.settings.key.is_empty());
+    fn send_row(&mut self, step: Step, key: &[u8], row: &[u8], diff: i64) -> Result<()> {
+        let (key, partition) = key.split_last_chunk().expect("it has been added");
+        let (key, partition) = (Some(key).filter(|_| !self.settings.key.is_empty()), i32::from_le_bytes(*partition));
         if !self.settings.appends {
             let mut json = std::mem::take(&mut self.value);
             json.clear();
@@ -228,6 +235,7 @@ impl Writer {
     }
 
     pub fn end_time(&mut self, sink: Identity, step: Step) -> Result<()> {
+        self.net.take().map_or(Ok(()), |net| net.drain(|key, row, diff| self.add(step, key, row, diff)))?;
         if let Some(pairs) = self.pairs.take() {
             // Deletions go first, since a consumer may take a key and its new spelling for one.
             for deletions in [true, false] {
@@ -302,7 +310,6 @@ impl Writer {
         self.send(record.key(progress::KEY.as_bytes()).payload(&json[..]))
     }
 
-    /// The key of `pair` ends in its partition.
     fn send_pair(&mut self, step: Step, pair: &Pair) -> Result<()> {
         let (key, partition) = pair.key.split_last_chunk().expect("it has been added");
         let partition = i32::from_le_bytes(*partition);

@@ -2,8 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use sql::{Connector, Error, Result};
+use node::{Node, POSITION_SUFFIX, Position, Time};
+use sql::{Connector, Error, Relation, Result, Source};
 
+use super::Offsets;
+use super::moved::{self, RESEND_OPTION};
+use super::order::Order;
+use super::place::Place;
 use super::settings::Settings;
 use super::start::{self, Start};
 use crate::kafka::inquiry::{Inquiry, Origin};
@@ -11,6 +16,7 @@ use crate::kafka::thread::OnThread;
 use crate::kafka::{Topic, topic_note};
 use crate::kinds::{Checked, New};
 use crate::options::{Options, invalid};
+use crate::statements::position_name;
 
 /// The note of how many partitions there were when the source was made. Later ones are read from offset zero.
 pub const FIRST_PARTITIONS: &str = "partitions";
@@ -30,7 +36,7 @@ pub async fn check(new: &New) -> Result<Checked> {
     };
     let mut notes = BTreeMap::from([topic_note(new)?]);
     let name = settings.topic.name.clone();
-    let asking = OnThread::new("kafka-ask", Inquiry::new(settings.topic)?)?;
+    let asking = OnThread::new("kafka-ask", Inquiry::new(settings.topic.clone())?)?;
     let ask = move |inquiry: &mut Inquiry| {
         let (origin, count) = inquiry.describe()?;
         let firsts = start.offsets(inquiry, count)?;
@@ -49,10 +55,35 @@ pub async fn check(new: &New) -> Result<Checked> {
         notes.insert(FIRST_PARTITIONS.into(), firsts.len().to_string());
         notes.insert(FIRST_OFFSETS.into(), Vec::from_iter(firsts.values().map(i64::to_string)).join(" "));
     }
+    if let Some(unread) = doubted_backlog(new, &settings, table, &firsts).await? {
+        asking.call(move |inquiry| moved::check(inquiry, &unread)).await?;
+    }
     notes.extend(origin.notes());
     let nodes = new.node.member_incarnations().len().max(1);
     let tasks = firsts.len().clamp(nodes.min(MAX_TASKS_A_NODE), nodes * MAX_TASKS_A_NODE);
     Ok(Checked { tasks: tasks as u32, notes, ..Checked::default() })
+}
+
+/// Where the unread messages begin, if the statement has the source trust their order, as it has not so far.
+async fn doubted_backlog(
+    new: &New,
+    settings: &Settings,
+    table: &Relation,
+    firsts: &Offsets,
+) -> Result<Option<Offsets>> {
+    let count = firsts.len() as i32;
+    let order = Order::of(&new.draft, settings, table, count);
+    if new.options.flag(RESEND_OPTION)? || !order.is_some_and(|order| order.trusts(count)) {
+        return Ok(None);
+    }
+    let Some(old) = &new.existing else { return Ok(Some(firsts.clone())) };
+    let declared = Options::readable(&old.options, &new.node.known_catalog())?.number("partitions")?;
+    let first = old.notes.get(FIRST_PARTITIONS).and_then(|first| first.parse().ok()).unwrap_or(count);
+    if count <= first || Some(count) <= declared {
+        return Ok(None);
+    }
+    let reading = new.node.read(None).await?;
+    positions(&new.node, old, count, reading.time()).await.map(Some)
 }
 
 /// A source of an earlier release notes none until it runs. Its brokers so far may still be there to ask.
@@ -66,6 +97,17 @@ async fn origin_so_far(new: &New, existing: &Connector) -> Origin {
         OnThread::new("kafka-ask", Inquiry::new(topic)?)?.call(|inquiry| Ok(inquiry.describe()?.0)).await
     };
     ask.await.unwrap_or(noted)
+}
+
+/// Up to where the table of `source` had each of `count` partitions at `time`.
+pub async fn positions(node: &Node, source: &Connector, count: i32, time: Time) -> Result<Offsets> {
+    let saved = node.last_numbers(time).await?;
+    let position = |partition: i32| {
+        let saved = saved.get(&(position_name(source.id, partition.unsigned_abs()) + POSITION_SUFFIX));
+        let saved = saved.map(|&offset| Place::of(Position { offset, ..Position::default() }).next_offset);
+        (partition, saved.or(first_offset(source, partition)).unwrap_or(0))
+    };
+    Ok((0..count).map(position).collect())
 }
 
 /// Where `source` is to begin a partition, if that is known.

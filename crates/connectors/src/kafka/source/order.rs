@@ -24,6 +24,11 @@ impl Order {
         matters.then_some(Self { source, partitions, needs_keys: settings.rules.checks_keys })
     }
 
+    /// Whether it takes the order of a topic of `count` partitions on trust, and messages' keys can show that to be wrong.
+    pub fn trusts(&self, count: i32) -> bool {
+        self.needs_keys && count <= self.partitions
+    }
+
     /// For messages that were read before the topic was seen to have `count` partitions.
     pub fn check(&self, count: i32, any_lacks_key: bool) -> Result<(), Failure> {
         let Self { source, partitions, needs_keys } = self;

@@ -12,7 +12,7 @@ use crate::kafka::{self, Envelope, Topic, invalid};
 use crate::options::Options;
 
 const OPTIONS: &str = "registry registry_user registry_password delimiter round on_error on_gap \
-    encodings decimals replica_identity short_arrays keeps_nulls message_key one_spelling partitions delete_retention_ms";
+    encodings decimals replica_identity short_arrays keeps_nulls message_key one_spelling partitions resend delete_retention_ms";
 pub const METADATA: [(&str, Metadata); 6] = [
     ("value_column", Metadata::Value),
     ("headers_column", Metadata::Headers),

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use futures::TryStreamExt;
-use node::{POSITION_SUFFIX, Position, Reading, Time};
+use node::{Reading, Time};
 use rdkafka::Offset;
 use sql::{Catalog, Connector, Error, Kind, Relation, Result, Scan, Source};
 
 use super::Offsets;
-use super::check::first_offset;
+use super::check::{first_offset, positions};
 use super::place::Place;
 use super::reader::{Reader, Stretch};
 use super::settings::Settings;
@@ -21,7 +21,6 @@ use crate::kafka::UNREACHABLE;
 use crate::kafka::decode::{Decoded, Decoder, Rules};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::thread::OnThread;
-use crate::statements::position_name;
 use crate::task::{Failure, Task, changed_to};
 use crate::verify::table::TableTally;
 use crate::verify::tally::End;
@@ -82,18 +81,14 @@ impl Rereading {
         let (origin, starts, is_compacted) = asking.call(ask).await?;
         Origin::noted(&source.notes).check(&origin, &settings.topic.name)?;
         let reader = Reader::new(inquiry, origin, None, &settings.rules, task.node.memory().limit_bytes())?;
-        let (saved, mut positions, mut read) = (task.node.last_numbers(time).await?, Offsets::new(), Offsets::new());
+        let (positions, mut read) = (positions(&task.node, &source, starts.len() as i32, time).await?, Offsets::new());
         // Compaction keeps the last message of each key, which is all that matters only if that is the primary key.
         tally.tally.is_whole =
             !is_compacted || settings.rules.checks_keys && !settings.rules.is_keyed_by_message(&table);
         for (partition, start) in starts {
             let first = first_offset(&source, partition).unwrap_or(0);
-            let saved = saved.get(&(position_name(source.id, partition.unsigned_abs()) + POSITION_SUFFIX));
-            let position =
-                saved.map_or(first, |&offset| Place::of(Position { offset, ..Position::default() }).next_offset);
-            tally.tally.is_whole &= start <= first || position <= first;
+            tally.tally.is_whole &= start <= first || positions[&partition] <= first;
             reader.add(partition, Place { next_offset: first.max(start), last: None }, None, start).await?;
-            positions.insert(partition, position);
             read.insert(partition, first.max(start));
         }
         tally.add_stored(&reading).await?;
