@@ -58,6 +58,14 @@ pub fn limited<T>(ask: Ask, work: impl FnOnce() -> T) -> Result<T, Refused> {
     outcome.map_err(|cause| if cause.is::<Refused>() { Refused } else { resume_unwind(cause) })
 }
 
+/// Ends the thread's [`limited`] work if it has more than it may. For a loop that makes only the blocks which are never refused.
+#[inline]
+pub fn heed_limit() {
+    if HEADROOM_BYTES.get() < 0 && !may_exceed(0, 0, 1) {
+        std::alloc::handle_alloc_error(Layout::new::<()>());
+    }
+}
+
 /// Runs `work` with no allocation refused. They are still counted.
 pub fn unlimited<T>(work: impl FnOnce() -> T) -> T {
     asking(None, work)
@@ -123,7 +131,7 @@ pub(crate) fn give_back(bytes: usize) {
 #[cold]
 extern "C" fn may_exceed(bytes: usize, size: usize, align: usize) -> bool {
     // A `BTreeMap` is left broken if it can't split an inner node, and the heap's own are used under its lock. So what
-    // could be such a node is always given. Work that goes on growing soon wants a block of another kind.
+    // could be such a node is always given. Most work that grows soon wants a block of another kind. The rest calls `heed_limit`.
     let could_be_node = (TINY_BYTES + 1..LARGE_BYTES).contains(&size) && align >= align_of::<usize>();
     // To unwind a second time would abort.
     if could_be_node || std::thread::panicking() {
@@ -173,6 +181,20 @@ mod tests {
             assert_eq!(within(bytes, table), Err(Refused));
             assert_eq!(within(bytes, tree), Err(Refused));
         }
+    }
+
+    #[test]
+    fn a_loop_that_makes_only_what_could_be_nodes_is_stopped_where_it_heeds_the_limit() {
+        let mut blocks = Vec::with_capacity(10_000);
+        let work = || {
+            for _ in 0..blocks.capacity() {
+                heed_limit();
+                blocks.push(black_box(Box::new([0_u64; 16])));
+            }
+        };
+        MAX_BYTES.set(thread_bytes() + 100_000);
+        assert_eq!(limited(|_| usize::try_from(MAX_BYTES.get() - thread_bytes()).ok(), work), Err(Refused));
+        assert!(blocks.len() < 1_000);
     }
 
     #[test]

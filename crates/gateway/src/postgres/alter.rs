@@ -70,6 +70,7 @@ impl Connection {
 
     /// The table and its rows come at one time.
     async fn create_as(&mut self, statement: &Alter, parameters: &[ScalarValue]) -> Result<String> {
+        self.interrupt.limit_to(self.frontend.query_time);
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let (create, insert) = self.session.table_of_query(&catalog, statement)?;
         let steps_before = self.transaction.deferred_count();

@@ -2,6 +2,9 @@
 //!
 //! Only work that has no effect is ever interrupted. Once a write has gone into a tick it runs to its end, so that the
 //! client learns its outcome.
+//!
+//! The work is polled first, and may use up all that the runtime lets a task do in one poll. So what is polled after it is
+//! [`unconstrained`], or it would never be ready.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use session::timed_out;
 use sql::budget::Budget;
 use sql::{Error, Result, SqlState};
 use tokio::sync::watch;
+use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 
 use super::wire::{CONNECTION_FAILURE, Wire};
@@ -47,6 +51,12 @@ impl Interrupt {
         self.limit = limit.map(|limit| (Instant::now(), limit));
         self.shared.lock().limit = self.limit;
         self.committed = false;
+    }
+
+    /// Lowers the limit of the statement now running to `limit`.
+    pub fn limit_to(&mut self, limit: Duration) {
+        self.limit = Some(self.limit.map_or((Instant::now(), limit), |(started, own)| (started, own.min(limit))));
+        self.shared.lock().limit = self.limit;
     }
 
     /// Lets the statement now running go to its end, since an error would say that it took no effect.
@@ -87,7 +97,7 @@ impl Interrupt {
             tokio::select! {
                 biased;
                 outcome = work => outcome,
-                error = wire.lost() => Err(error),
+                error = unconstrained(wire.lost()) => Err(error),
             }
         })
         .await
@@ -99,7 +109,7 @@ impl Interrupt {
             tokio::select! {
                 biased;
                 outcome = work => outcome,
-                error = wire.closed() => Err(error),
+                error = unconstrained(wire.closed()) => Err(error),
             }
         })
         .await
@@ -119,7 +129,7 @@ impl Interrupt {
             biased;
             _ = self.cancelled.changed() => Err(cancelled()),
             outcome = work => outcome,
-            () = tokio::time::sleep(limit.saturating_sub(started.elapsed())), if self.limit.is_some() => {
+            () = unconstrained(tokio::time::sleep(limit.saturating_sub(started.elapsed()))), if self.limit.is_some() => {
                 Err(timed_out(limit))
             }
         }

@@ -195,6 +195,8 @@ impl<'a> Reader<'a> {
         if depth == MAX_DEPTH {
             return Err(too_deep());
         }
+        // Short arrays and objects are all blocks of the sizes that the allocator can't refuse.
+        heap::heed_limit();
         self.rest = &self.rest[1..];
         if opening == Some(b'[') {
             let mut items = Vec::new();
