@@ -49,3 +49,9 @@ def test_statements_that_end_in_a_refused_copy_over_http_have_no_effect(cluster,
     assert "COPY over HTTP" in answer.splitlines()[-1]
     # This waits for the lock of that DELETE.
     assert db.execute("SELECT n FROM t FOR UPDATE").fetchall() == [(1,)]
+
+
+def test_psycopg_prepares_its_statements_again_after_deallocate_all(db):
+    db.execute("SELECT %s::int", [1], prepare=True)
+    assert db.execute("DEALLOCATE ALL").statusmessage == "DEALLOCATE ALL"
+    assert db.execute("SELECT %s::int", [1], prepare=True).fetchall() == [(1,)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use percent_encoding::percent_decode_str;
 use sql::{Catalog, Error, OptionValue, Result, SqlState};
 
 const HIDDEN: &str = "***";
@@ -21,6 +22,7 @@ impl Options {
             let text = &catalog.option_text(name, value)?;
             if sql::is_sensitive_option(name, text) || matches!(value, OptionValue::Secret(_)) {
                 options.hidden.push(text.to_owned());
+                options.hidden.extend(pieces_of(name, text));
             }
             if name == "connection" {
                 options.hidden.extend(crate::postgres::password_in(text));
@@ -79,6 +81,19 @@ impl Options {
     }
 }
 
+/// The parts of a secret `text` that an error may quote alone: each item of a list, and all that may be of a URL's password. If
+/// that has an `@`, a `/` or the like which is not percent-encoded, its pieces are taken for a host, a port or a path.
+fn pieces_of(name: &str, text: &str) -> Vec<String> {
+    let items = text.split(',').filter(|_| name != "connection").map(str::trim);
+    let address = text.split_once("://").map_or(text, |(_, address)| address);
+    let password = address.rsplit_once('@').and_then(|(user, _)| user.split_once(':')).map_or("", |(_, it)| it);
+    let spellings = |piece: &str| {
+        let decoded = percent_decode_str(piece).decode_utf8_lossy();
+        [piece.to_owned(), decoded.to_lowercase(), decoded.into_owned()]
+    };
+    items.chain(password.split(['@', ':', '/', '\\', '?', '#', '&', '=', ',', '[', ']'])).flat_map(spellings).collect()
+}
+
 /// A very short secret is in many words by chance. To hide it there would garble them, and show what it is.
 fn hide(text: &str, secret: &str) -> String {
     const MAX_BYTES_BY_CHANCE: usize = 4;
@@ -101,6 +116,22 @@ pub fn invalid(message: impl Into<String>) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_piece_of_a_password_is_quoted_whatever_it_is_taken_for() {
+        for (name, text) in [
+            ("connection", "postgresql://ann:x@Hunter2@db/shop"),
+            ("connection", "postgresql://ann:x@Hunter2/y@db/shop"),
+            ("connection", "postgresql://ann:x@y:1/Hunter%32?options=z@db/shop"),
+            ("registry", "https://ann:x@Hunter2#y@registry"),
+            ("password", "x, Hunter2"),
+        ] {
+            let written = [(name.to_owned(), OptionValue::Text(text.to_owned()))].into();
+            let options = Options::resolve(&written, &Catalog::default()).unwrap();
+            let error = options.scrub(invalid("no Hunter2 or hunter2 for ann at db"));
+            assert_eq!(error.message, "no *** or *** for ann at db", "{text}");
+        }
+    }
 
     #[test]
     fn a_short_secret_is_hidden_only_where_it_stands_alone_and_a_longer_one_everywhere() {

@@ -60,6 +60,11 @@ impl Server {
     pub fn of(options: &Options) -> Result<Self> {
         let ConnectionString { mut config, tls } = connection_string::parse(options.require("connection")?)?;
         let name = match config.get_hosts() {
+            [Host::Tcp(name)] if name.contains('@') => return Err(not_understood("has more than one @")),
+            // OpenSSL would take a certificate for any name beneath it.
+            [Host::Tcp(name)] if name.starts_with('.') && !config.get_hostaddrs().is_empty() => {
+                return Err(not_understood("has a host that starts with a dot"));
+            }
             [Host::Tcp(name)] => name.clone(),
             [Host::Unix(folder)] => folder.to_string_lossy().into_owned(),
             _ => return Err(not_understood("must name one host")),

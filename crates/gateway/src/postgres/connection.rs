@@ -28,7 +28,7 @@ use super::rows::{Layout, Rows, describe};
 use super::settings::{Meaning, Settings};
 use super::statement::Parsed;
 use super::value::decoding_bytes;
-use super::wire::{Bind, CONNECTION_FAILURE, Formats, Frame, Request, Subject, Wire, utf8, violation};
+use super::wire::{Bind, Formats, Frame, Request, Subject, Wire, utf8, violation};
 
 const APPLICATION: &str = "application_name";
 
@@ -151,7 +151,7 @@ impl Connection {
             };
             self.wire.end_turn();
             if let Err(error) = outcome {
-                if error.sqlstate == CONNECTION_FAILURE {
+                if self.wire.is_ended_by(&error) {
                     return Err(error);
                 }
                 let error = self.frontend.with_failing_row(&self.caller, error).await;

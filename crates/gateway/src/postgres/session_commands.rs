@@ -137,8 +137,14 @@ impl Connection {
                 let name = identifier(name);
                 self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
             }
-            Ast::Close { cursor: ast::CloseCursor::All } => self.portals.clear(),
-            Ast::Deallocate { name, .. } if identifier(name) == "all" => self.statements.clear(),
+            Ast::Close { cursor: ast::CloseCursor::All } => {
+                self.portals.clear();
+                return Ok("CLOSE CURSOR ALL");
+            }
+            Ast::Deallocate { name, .. } if name.quote_style.is_none() && identifier(name) == "all" => {
+                self.statements.clear();
+                return Ok("DEALLOCATE ALL");
+            }
             Ast::Deallocate { name, .. } => {
                 let name = identifier(name);
                 self.statements.remove(&name).ok_or_else(|| no_such_statement(&name))?;

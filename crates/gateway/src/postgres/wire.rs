@@ -108,6 +108,7 @@ pub struct Wire {
     input: BytesMut,
     /// Set whenever `input` grows.
     pub has_received: bool,
+    is_broken: bool,
     output: BytesMut,
     limit_bytes: usize,
     lanes: Option<Lanes>,
@@ -126,6 +127,7 @@ impl Wire {
             socket,
             input,
             has_received: false,
+            is_broken: false,
             output,
             limit_bytes: GREETING_LIMIT_BYTES,
             lanes: None,
@@ -174,7 +176,7 @@ impl Wire {
 
     /// An error here ends the connection.
     pub async fn frame(&mut self) -> Result<Frame> {
-        self.socket.guest.check_not_terminated().map_err(broken)?;
+        self.socket.guest.check_not_terminated().map_err(|error| self.broken(error))?;
         let mut frame = self.frame_after(1).await?;
         Ok(Frame { tag: frame[0], body: Fields(frame.split_off(5)) })
     }
@@ -243,19 +245,29 @@ impl Wire {
             self.flush().await?;
             if let Some(turn) = &mut self.arriving {
                 turn.keep_pace(self.input.len()).await;
-                tokio::time::timeout(SILENCE, self.read()).await.map_err(|silent| broken(silent.into()))??;
+                tokio::time::timeout(SILENCE, self.read()).await.map_err(|silent| self.broken(silent.into()))??;
             } else {
                 self.read().await?;
             }
         }
     }
 
+    fn broken(&mut self, error: io::Error) -> Error {
+        self.is_broken = true;
+        Error::new(CONNECTION_FAILURE, format!("the connection is lost: {error}"))
+    }
+
+    /// Whether `error` says that this connection has ended, and not one that a statement has made to another system.
+    pub fn is_ended_by(&self, error: &Error) -> bool {
+        error.sqlstate == CONNECTION_FAILURE && (self.is_broken || self.socket.guest.has_left())
+    }
+
     async fn read(&mut self) -> Result<()> {
         self.input.reserve(BUFFER_BYTES / 8);
-        let bytes = self.socket.read_buf(&mut self.input).await.map_err(broken)?;
+        let bytes = self.socket.read_buf(&mut self.input).await.map_err(|error| self.broken(error))?;
         self.has_received = true;
         match bytes {
-            0 => Err(broken(io::ErrorKind::UnexpectedEof.into())),
+            0 => Err(self.broken(io::ErrorKind::UnexpectedEof.into())),
             _ => Ok(()),
         }
     }
@@ -334,12 +346,12 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
-        self.socket.write_all_buf(&mut self.output).await.map_err(broken)?;
+        self.socket.write_all_buf(&mut self.output).await.map_err(|error| self.broken(error))?;
         if self.output.try_reclaim(LONG_BYTES) {
             // Or an idle connection would keep its longest row's memory.
             self.output = BytesMut::new();
         }
-        self.socket.flush().await.map_err(broken)
+        self.socket.flush().await.map_err(|error| self.broken(error))
     }
 }
 
@@ -479,10 +491,6 @@ pub fn violation(message: impl Into<String>) -> Error {
 
 fn cut_short<E>(_: E) -> Error {
     violation("a message or a value ends before its last field")
-}
-
-fn broken(error: io::Error) -> Error {
-    Error::new(CONNECTION_FAILURE, format!("the connection is lost: {error}"))
 }
 
 #[cfg(test)]
