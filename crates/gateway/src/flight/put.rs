@@ -243,6 +243,7 @@ async fn queue(
         }
         let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
             let convert = || {
+                table.require_matchable_retractions(&renamed, &target.recomputed)?;
                 let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;
                 Ok((table.check(&rows)?, Some(target.names_in(&batch)), filled, as_sent))
             };

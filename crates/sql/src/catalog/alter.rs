@@ -21,7 +21,7 @@ use super::{
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
 use crate::statement::{Action, ColumnAction, names_column, spelled, with_column_renamed};
-use crate::{Alter, Error, Result, SqlState, SqlType};
+use crate::{Alter, Error, Result, SqlState, SqlType, ast, identifier, parse_expression};
 
 /// A table as the actions so far leave it.
 struct Draft<'a> {
@@ -520,6 +520,9 @@ impl Draft<'_> {
                 new.data_type.clone_from(data_type);
                 new.default = typed_default;
                 new.fill = Some(Fill::Converted(using.clone().unwrap_or_else(|| crate::quote_identifier(name))));
+                if self.catalog.following.is_none() && using.as_ref().is_some_and(|it| !is_cast_of(it, name)) {
+                    new.recomputations = Some(column.recomputations.unwrap_or(0).wrapping_add(1));
+                }
                 self.needs_rewrite = true;
                 self.check_new_type(data_type)?;
                 if let Some(sequence) = sequence {
@@ -552,4 +555,15 @@ impl Draft<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether `expression` is just `column`, or one cast of it, as tools write in every `USING`.
+fn is_cast_of(expression: &str, column: &str) -> bool {
+    fn bare(expression: &ast::Expr) -> &ast::Expr {
+        if let ast::Expr::Nested(inner) = expression { bare(inner) } else { expression }
+    }
+    parse_expression(expression).is_ok_and(|whole| {
+        let value = if let ast::Expr::Cast { expr, .. } = bare(&whole) { expr } else { &whole };
+        matches!(bare(value), ast::Expr::Identifier(name) if identifier(name) == column)
+    })
 }

@@ -163,6 +163,7 @@ impl Relation {
         fields.push(Field::new(DIFF, DataType::Int64, false));
         columns.push(signed.column(old.column_ids.len()).clone());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        self.require_matchable_retractions(&rows, &self.recomputed_since(old))?;
         *sent = Some(given.into_iter().map(|(at, (name, _))| (self.column_ids[at], name)).collect());
         self.check(&self.with_added_columns(rows, now)?.0)
     }

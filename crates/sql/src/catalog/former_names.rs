@@ -30,7 +30,7 @@ pub type ColumnNames = Vec<(ColumnId, String)>;
 pub(super) struct NameLog {
     /// The time of the last change that has been forgotten.
     known_since: Option<Time>,
-    /// That of the last among those that renamed a column.
+    /// That of the last among those that renamed a column, or gave it other values.
     #[serde(default)]
     renames_known_since: Option<Time>,
     /// The oldest first.
@@ -54,6 +54,9 @@ struct NameChange {
     /// A lineage that had `former_name` later, and has been dropped with its log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     dropped_holder: Option<RelationId>,
+    /// The columns to which it gave other values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recomputed: Vec<ColumnId>,
 }
 
 /// The times by which a statement's names are resolved.
@@ -103,7 +106,7 @@ impl NameLog {
         if self.changes.len() > MAX_CHANGES {
             let forgotten = self.changes.remove(0);
             self.known_since = self.known_since.max(forgotten.time);
-            if forgotten.renames_a_column {
+            if forgotten.renames_a_column || !forgotten.recomputed.is_empty() {
                 self.renames_known_since = forgotten.time;
             }
         }
@@ -120,6 +123,7 @@ impl NameChange {
             has_narrow_subscribers: false,
             renames_a_column: false,
             dropped_holder: None,
+            recomputed: Vec::new(),
         }
     }
 
@@ -128,13 +132,15 @@ impl NameChange {
         let ids = BTreeSet::from_iter(before.keys().chain(after.keys()));
         let changed = ids.into_iter().filter(|id| before.get(id) != after.get(id));
         let former_columns = Vec::from_iter(changed.map(|id| (*id, before.get(id).cloned())));
-        (old.qualified != new.qualified || !former_columns.is_empty()).then(|| Self {
+        let recomputed = new.recomputed_since(old);
+        (old.qualified != new.qualified || !former_columns.is_empty() || !recomputed.is_empty()).then(|| Self {
             time: None,
             former_name: old.qualified.clone(),
             former_columns,
             renames_a_column: before.iter().any(|(id, name)| after.get(id).is_some_and(|new| new != name)),
             has_narrow_subscribers: false,
             dropped_holder: None,
+            recomputed,
         })
     }
 }
@@ -268,6 +274,12 @@ impl Catalog {
         let log = self.name_logs.get(&relation.lineage).filter(|log| log.renames_known_since <= Some(since));
         let time = named.unwrap_or(since).max(log.and_then(|log| log.known_since).unwrap_or(since));
         self.names_at(relation.lineage, time.max(earliest)).map(|(_, columns)| columns).ok_or_else(forgotten)
+    }
+
+    /// The columns of a table to which `USING` has given other values after `time`.
+    pub fn recomputed_after(&self, lineage: RelationId, time: Time) -> Vec<ColumnId> {
+        let later = self.name_changes(lineage).iter().filter(|change| change.time > Some(time));
+        later.flat_map(|change| change.recomputed.iter().copied()).collect()
     }
 
     /// Moves each of a producer's `names` whose column has been dropped to the next column that had its last name, or else the producer's.

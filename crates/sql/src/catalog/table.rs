@@ -39,6 +39,9 @@ pub struct TableColumn {
     /// Whether it may have been, before that was recorded, and its rows have yet to be looked at.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_doubtful_default: bool,
+    /// How often `USING` has given it other values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recomputations: Option<u32>,
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,

@@ -3,6 +3,8 @@
 //! A default that differs in each row never matches. One that differs only in time, or has been altered, matches the rows of the same
 //! write, if all of that has one time, as a transaction or a load does. And no default comes to vary while a retraction that may
 //! have got it still waits for its row.
+//!
+//! Nor is one taken from a producer that began before `USING` gave other values to a column which the retraction must match.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -15,19 +17,42 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Conversion;
 use crate::catalog::{Form, TableColumn};
 use crate::scalar::Scalar;
-use crate::{DIFF, Error, Kind, Relation, Result, Source, SqlState};
+use crate::{ColumnId, DIFF, Error, Kind, Relation, Result, Source, SqlState};
 
 impl Relation {
     /// Fails if `rows` have a retraction that lacks a column which tells rows apart, and whose default `varies`.
     pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch, varies: fn(&Self, usize) -> bool) -> Result<()> {
-        let Some(counts) = rows.column_by_name(DIFF) else { return Ok(()) };
-        let Some(column) = self.made_up_column(|name| rows.column_by_name(name).is_some(), varies) else {
+        if rows.column_by_name(DIFF).is_none() {
             return Ok(());
-        };
-        let counts = crate::convert(counts, &repr::SqlType::Int64)?;
-        match counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0) {
-            true => Err(self.retraction_needs(column)),
-            false => Ok(()),
+        }
+        match self.made_up_column(|name| rows.column_by_name(name).is_some(), varies) {
+            Some(column) if has_retraction(rows)? => Err(self.retraction_needs(column)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The columns to which `USING` has given other values since the version `old`.
+    pub(crate) fn recomputed_since(&self, old: &Self) -> Vec<ColumnId> {
+        let count = |table: &Self, id| Some(table.column(table.position_of(id)?)?.recomputations);
+        let differs = |id: &ColumnId| count(old, *id).is_some_and(|before| Some(before) != count(self, *id));
+        self.column_ids.iter().copied().filter(differs).collect()
+    }
+
+    /// Fails if a producer's `rows` have a retraction that must match one of the columns which were `recomputed` since it began.
+    pub fn require_matchable_retractions(&self, rows: &RecordBatch, recomputed: &[ColumnId]) -> Result<()> {
+        let name = |at: usize| self.schema.field(at).name();
+        let mut positions = recomputed.iter().filter_map(|id| self.position_of(*id));
+        match positions.find(|&at| self.tells_rows_apart(at) && rows.column_by_name(name(at)).is_some()) {
+            Some(at) if has_retraction(rows)? => {
+                let message = format!(
+                    "column \"{}\" of table \"{}\" has got other values since this producer began, so a retraction could miss its row",
+                    name(at),
+                    self.name
+                );
+                Err(Error::new(SqlState::new(b"55000"), message)
+                    .with_detail("Open the producer anew, and retract the values that the table has now."))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -120,6 +145,15 @@ impl Relation {
             "Give it a value. Only if no row has got an earlier default, ALTER TABLE {table} ALTER {name} HAD NO OTHER DEFAULT."
         ))
     }
+}
+
+fn has_retraction(rows: &RecordBatch) -> Result<bool> {
+    let Some(counts) = rows.column_by_name(DIFF) else { return Ok(false) };
+    Ok(crate::convert(counts, &repr::SqlType::Int64)?
+        .as_primitive::<Int64Type>()
+        .iter()
+        .flatten()
+        .any(|count| count < 0))
 }
 
 /// Checks that a write which leaves a column to a default that varies retracts only rows of its own.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
 use node::Time;
-use sql::{Catalog, ColumnNames, Error, Relation, Result};
+use sql::{Catalog, ColumnId, ColumnNames, Error, Relation, Result};
 
 /// The names that a producer has taken up since it began, each with the time whose column it means.
 pub type LaterNames = BTreeMap<String, Time>;
@@ -27,6 +27,8 @@ pub struct Target {
     /// Whether `names` are the table's own.
     has_same_names: bool,
     names_at: Time,
+    /// The columns that have got other values since then.
+    pub recomputed: Vec<ColumnId>,
 }
 
 impl Target {
@@ -38,8 +40,9 @@ impl Target {
         let holder = catalog.last_holder(name, names_at).and_then(|lineage| catalog.current(lineage));
         let table = catalog.table(holder.map_or(name, |holder| &holder.name))?.clone();
         let names = catalog.columns_when_called(&table, name, names_at, names_at)?;
-        let mut target =
-            Self { table, name: name.to_owned(), first_names: names.clone(), names, has_same_names: false, names_at };
+        let (name, first_names) = (name.to_owned(), names.clone());
+        let recomputed = catalog.recomputed_after(table.lineage, names_at);
+        let mut target = Self { table, name, first_names, names, has_same_names: false, names_at, recomputed };
         target.take_up(catalog, later_names)?;
         Ok(target)
     }
@@ -78,7 +81,12 @@ impl Target {
 
     /// The time of the stream's names, unless a stream with those of `time` would mean the same.
     pub fn names_unlike_at(&self, catalog: &Catalog, time: Time) -> Option<Time> {
-        let is_alike = |other: Self| other.table.lineage == self.table.lineage && other.names.starts_with(&self.names);
+        let recomputed = catalog.recomputed_after(self.table.lineage, self.names_at);
+        let is_alike = |other: Self| {
+            other.table.lineage == self.table.lineage
+                && other.names.starts_with(&self.names)
+                && other.recomputed == recomputed
+        };
         (!Self::find(catalog, &self.name, Some(time), &LaterNames::new()).is_ok_and(is_alike)).then_some(self.names_at)
     }
 
@@ -91,6 +99,7 @@ impl Target {
         }
         let is_news = !Arc::ptr_eq(latest, &self.table);
         if is_news {
+            self.recomputed = catalog.recomputed_after(latest.lineage, self.names_at);
             catalog.follow_replaced_columns(latest, &mut self.names, self.names_at);
             (self.table, self.has_same_names) = (latest.clone(), self.names == latest.columns());
         }
