@@ -4,6 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
+from harness import eventually
 from harness.users import connect, run
 from psycopg import errors
 
@@ -63,3 +64,20 @@ def test_a_subscription_to_a_plain_view_quotes_no_hidden_value(db, ann):
     run(db, "REVOKE SELECT ON t FROM ann; INSERT INTO t VALUES ('hunter2')")
     run(db, "CREATE VIEW v AS SELECT secret::int > 0 AS is_set FROM t; GRANT SELECT ON v TO ann")
     assert ending(ann[0], "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v").sqlstate == "22P02"
+
+
+@pytest.mark.parametrize("granted", ["v", "over_v"])
+def test_a_new_grant_opens_no_version_of_a_view_that_was_replaced_before_it(db, ann, granted):
+    view = "CREATE OR REPLACE MATERIALIZED VIEW v WITH (retain = '1 hour') AS SELECT {} AS secret FROM t".format
+    run(db, f"{view('secret')}; CREATE VIEW over_v AS SELECT * FROM v; REVOKE SELECT ON t FROM ann")
+    [(time,)] = run(db, "SELECT current_tick()")
+    run(db, f"INSERT INTO t VALUES ('hunter2'); {view('left(secret, 1)')}; GRANT SELECT ON {granted} TO ann")
+    error = ending(ann[0], f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {granted} AFTER {time} WITH (trust_time)")
+    assert isinstance(error, errors.InsufficientPrivilege)
+
+    # She can start from a snapshot, and resume across a replacement that comes after her grant.
+    assert sorted(run(ann[1], f"TABLE {granted}")) == [("1",), ("h",)]
+    [(time,)] = run(db, "SELECT current_tick()")
+    run(db, f"{view('left(secret, 2)')}; GRANT SELECT ON {granted} TO ann")
+    run(ann[1], f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {granted} AFTER {time} WITH (trust_time)")
+    eventually(lambda: "'hu'" in str(run(ann[1], "FETCH 100 FROM c")))

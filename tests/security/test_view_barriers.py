@@ -9,7 +9,7 @@ from harness import deltrie, eventually
 TABLES = """
     CREATE TABLE pay (id INT PRIMARY KEY, team INT, cents INT); CREATE INDEX ON pay (cents);
     CREATE TABLE open (team INT PRIMARY KEY);
-    INSERT INTO pay VALUES (1, 1, 100), (2, 2, 777); INSERT INTO open VALUES (1);
+    INSERT INTO pay VALUES (1, 1, 100), (2, 2, 777), (4, NULL, 777); INSERT INTO open VALUES (1);
     CREATE USER ann PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO ann"""
 # Each shows only the first row.
 VIEWS = {
@@ -18,9 +18,9 @@ VIEWS = {
     "subquery": "SELECT * FROM pay WHERE team IN (SELECT team FROM open)",
     "join": "SELECT pay.* FROM pay JOIN open USING (team)",
     "having": "SELECT id, cents FROM pay GROUP BY id, cents HAVING max(team) = 1",
-    "except": "SELECT id, cents FROM pay EXCEPT SELECT id, cents FROM pay WHERE team = 2",
+    "except": "SELECT id, cents FROM pay EXCEPT SELECT id, cents FROM pay WHERE team IS DISTINCT FROM 1",
 }
-# Each would fail on the second row.
+# Each would fail on the others.
 PROBES = [
     "SELECT id FROM shown WHERE 1 / (cents - 777) = 0",
     "SELECT id FROM shown WHERE id > 0 AND cents > 0 AND 1 / (cents - 777) = 0",
@@ -29,6 +29,7 @@ PROBES = [
     "SELECT id FROM shown WHERE 1 / (cents - 777) + 1 IN (SELECT id FROM shown)",
     "SELECT id FROM shown a WHERE EXISTS (SELECT FROM shown b WHERE b.id >= a.id AND 1 / (b.cents - 777) = 0)",
     "SELECT min(id) FROM shown GROUP BY 1 / (cents - 777)",
+    "SELECT id FROM shown WHERE 'a' LIKE CASE WHEN cents = 777 THEN '" + 20_000 * "_%" + "' ELSE 'a' END",
 ]
 
 
@@ -68,7 +69,7 @@ def test_a_materialized_view_of_the_reader_meets_no_hidden_row(lone):
 @pytest.mark.parametrize("way", ["restored", "revoked", "replaced"])
 def test_a_materialized_view_that_its_owner_did_not_plan_as_a_reader_gets_barriers(lone, start_cluster, tmp_path, way):
     node, view = lone[0], f"MATERIALIZED VIEW own AS {PROBES[0]}"
-    node.sql("DELETE FROM pay WHERE id = 2")
+    node.sql("DELETE FROM pay WHERE id > 1")
     if way == "revoked":
         node.sql("GRANT READ TO ann")
     assert outcome(lone, f"CREATE {view}", "CREATE MATERIALIZED VIEW above AS SELECT * FROM own", "TABLE above") == [(1,)]
@@ -89,3 +90,35 @@ def test_a_materialized_view_that_its_owner_did_not_plan_as_a_reader_gets_barrie
     assert outcome(lone, "SELECT id FROM above ORDER BY id") == [(1,), (3,)]
     assert outcome(lone.restart_all(), "SELECT id FROM above ORDER BY id") == [(1,), (3,)]
     assert node.log().count("rebuilt a view") == (way != "replaced")
+
+
+@pytest.mark.parametrize("lone", [VIEWS["join"]], ids=["join"], indirect=True)
+def test_a_materialized_view_meets_no_hidden_row_in_the_transaction_that_creates_it(lone):
+    assert outcome(lone, "BEGIN", f"CREATE MATERIALIZED VIEW own AS {PROBES[0]}", "TABLE own") == [(1,)]
+
+
+@pytest.mark.parametrize("lone", [VIEWS["join"]], ids=["join"], indirect=True)
+def test_a_view_tells_nothing_of_hidden_rows_once_read_is_revoked(lone):
+    node = lone[0]
+    node.sql("GRANT READ TO ann")
+    node.sql("DELETE FROM pay WHERE id > 1")
+    assert outcome(lone, f"CREATE MATERIALIZED VIEW own AS {PROBES[0]}", "TABLE own") == [(1,)]
+    node.sql("REVOKE READ FROM ann; INSERT INTO pay VALUES (2, 2, 777)")
+
+    def is_built():
+        answer = outcome(lone, "TABLE own")
+        assert answer in ("55000", [(1,)])
+        return answer != "55000"
+
+    eventually(is_built, seconds=20)
+
+
+@pytest.mark.parametrize("lone", [VIEWS["filter"]], ids=["filter"], indirect=True)
+def test_a_subscription_meets_no_hidden_row_though_it_began_with_read(lone):
+    node = lone[0]
+    node.sql("DELETE FROM pay WHERE id > 1; REVOKE SELECT ON shown FROM ann; GRANT READ TO ann")
+    with contextlib.closing(node.connect(user="ann", password="x")) as ann:
+        ann.execute(f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE ({PROBES[0]}); FETCH 100 FROM c")
+        node.sql("GRANT SELECT ON shown TO ann; REVOKE READ FROM ann")
+        node.sql("INSERT INTO pay VALUES (2, 2, 777), (4, NULL, 777), (987654, 1, 200)")
+        eventually(lambda: any(987654 in row for row in ann.execute("FETCH 100 FROM c")))

@@ -98,14 +98,33 @@ def test_serializable_allows_no_write_skew_however_it_is_set(db, other, begin, r
     assert rows(db, "SELECT k FROM t") == [(1,), (2,), (3,)]
 
 
-def test_an_update_that_changes_nothing_still_makes_transactions_conflict(db, other):
+@pytest.mark.parametrize(
+    "touch",
+    [
+        "UPDATE t SET n = n WHERE k = 1",
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET n = t.n",
+        "INSERT INTO t VALUES (1, 10), (2, 20) ON CONFLICT (k) DO UPDATE SET n = excluded.n",
+        "INSERT INTO t SELECT k, n FROM t WHERE k < 3 ON CONFLICT (k) DO UPDATE SET k = t.k + 0",
+    ],
+)
+def test_an_update_that_changes_nothing_still_makes_transactions_conflict(db, other, touch):
     create(db)
     for k, connection in enumerate([db, other], 3):
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(n) FROM t")
-        connection.execute(f"UPDATE t SET n = n WHERE k = 1; INSERT INTO t VALUES ({k}, 50)")
+        connection.execute(f"{touch}; INSERT INTO t VALUES ({k}, 50)")
     db.execute("COMMIT")
     with pytest.raises(errors.SerializationFailure):
         other.execute("COMMIT")
+
+
+def test_upserts_that_change_other_rows_do_not_conflict(db, other):
+    create(db)
+    for k, connection in enumerate([db, other], 1):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(n) FROM t")
+        connection.execute(f"INSERT INTO t VALUES ({k}, 1), ({k + 2}, 1) ON CONFLICT (k) DO UPDATE SET n = t.n + 1")
+    db.execute("COMMIT")
+    other.execute("COMMIT")
+    assert rows(db, "SELECT * FROM t") == [(1, 11), (2, 21), (3, 1), (4, 1)]
 
 
 @pytest.mark.parametrize("level", LEVELS)

@@ -224,7 +224,7 @@ impl<'a> Binder<'a> {
         }
         let mut outputs = bound.columns();
         outputs.extend(bound.order.iter().map(|(key, _)| key.clone()));
-        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids), ..bound }
+        Bound { tree: bound.tree.optimized(&outputs, self.session.is_none(), &mut self.ids, &mut self.gate), ..bound }
     }
 
     /// Runs `bind` one level further down the statement.

@@ -4,6 +4,7 @@
 //! columns of its input. Nothing here removes an unused column: whoever runs a tree asks it only for those it needs.
 //! The two sides of a join have no column in common.
 
+mod barrier;
 mod columns;
 mod copies;
 mod decorrelate;
@@ -32,6 +33,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameUnits, WindowUDF};
 use repr::SqlType;
 
+pub use barrier::Barrier;
 pub use decorrelate::Dependent;
 pub use nearest::Approach;
 pub use recursion::Recursion;
@@ -39,6 +41,7 @@ pub use weigh::{Counts, Terms, Weight, add_up};
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::VersionGate;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -198,6 +201,8 @@ pub struct Top {
     pub rank: Option<Column>,
     /// For a fence: whether it makes counts positive, once those of rows that are equal in `partition` are added up.
     pub drops_signs: bool,
+    /// For a fence: whether it stands around a view that hides rows.
+    pub barrier: Option<Barrier>,
     /// What it shares with its copies, and with no other operator. A fence needs none.
     pub number: Option<usize>,
     /// Columns that are carried through it even if unused, so that rows which differ in them do not cancel.
@@ -215,6 +220,7 @@ impl Top {
             limit: None,
             rank: None,
             drops_signs: false,
+            barrier: None,
             number: None,
             kept: Columns::new(),
         }
@@ -344,9 +350,12 @@ impl Tree {
     }
 
     /// The same rows, for less work.
-    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids) -> Self {
-        copies::make_agree(&mut self, outputs, is_view, ids);
+    pub fn optimized(mut self, outputs: &[Column], is_view: bool, ids: &mut Ids, gate: &mut VersionGate) -> Self {
+        copies::make_agree(&mut self, outputs, is_view, ids, gate);
         let mut tree = pushdown::optimize(self);
+        if !is_view {
+            barrier::merge_into_scans(&mut tree);
+        }
         semijoins::sink(&mut tree);
         tree
     }

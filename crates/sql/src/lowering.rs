@@ -164,6 +164,7 @@ impl<'a> Maintainer<'a> {
                 let rows = self.lower(input, &columns)?;
                 self.without_signs(&rows, &Vec::from_iter(columns))
             }
+            Tree::Top { input, top } if top.barrier.is_some() => self.lower(input, needed)?.filtered(),
             Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
             _ if let Some(alike) = Ordered::of(tree).and_then(Ordered::with_those_alike) => self.frames(alike, needed),
             Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept)),

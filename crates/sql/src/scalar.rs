@@ -23,7 +23,7 @@ use datafusion::logical_expr::{Operator, ScalarUDF};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
-pub use compile::{Evaluator, batch_of, builtin, may_search, schema_of};
+pub use compile::{Evaluator, batch_of, builtin, may_be_long, may_search, schema_of};
 
 use crate::functions::{Internal, Invocation, Nulls};
 use crate::kernel::Kernel;

@@ -334,7 +334,11 @@ fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc
 fn bind_unoptimized(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
     Ok(match statement {
         Statement::Query(query) => (binder.query(&query.query)?, None),
-        Statement::Subscribe(subscribe) => (binder.query(&subscribe.query)?, None),
+        Statement::Subscribe(subscribe) => {
+            // Its scan outlasts changes to its user's rights.
+            binder.has_barriers = true;
+            (binder.query(&subscribe.query)?, None)
+        }
         Statement::Write(write) => binder.write(&write.ast).map(|BoundWrite { table, rows }| (rows, Some(table)))?,
         _ => return Err(Error::internal("only a query, a write or a subscription can be prepared")),
     })
@@ -436,6 +440,11 @@ impl Prepared {
     /// Whether it has an `ON CONFLICT` that may leave a row as it is.
     pub fn may_yield(&self) -> bool {
         self.effects.may_yield
+    }
+
+    /// Whether it has `DO UPDATE`. Its [`Changes`] then have the new rows without the old.
+    pub fn updates_on_conflict(&self) -> bool {
+        self.effects.updates_on_conflict
     }
 
     /// Whether it shows or stores the time that it reads, as `current_tick()` does.
@@ -657,6 +666,10 @@ impl Prepared {
                     let outputs =
                         promised.map(|((name, output), field)| (name, build::cast(output, &SqlType::of_field(field))));
                     return Scan::of(&self.catalog, relation, columns, filters, outputs.collect());
+                }
+                // A barrier is left only around what is no scan, and so is refused further down.
+                Tree::Top { input, top } if top.barrier.is_some() && input.conditions_of_scan().is_none() => {
+                    (tree, filters) = (input, &[]);
                 }
                 Tree::Join(_) => return Err(refusal("a join or a subquery")),
                 Tree::Reduce { .. } => return Err(refusal("an aggregate, GROUP BY or DISTINCT")),

@@ -27,6 +27,10 @@ pub enum Rule {
     SpansFromNowAreFinite,
     /// An expression with a subquery is the key of `GROUP BY` that is written alike, and so NULL in the sets that lack that.
     SubqueriesCanBeKeys,
+    /// Copies of a ranking, as in an as-of join, break ties by the order of each column's type, and not by its text.
+    TiesBySortKeys,
+    /// `'{a}'` beside a `CHAR(n)` is an array of that, and `ARRAY['a']`, or a list with a `TEXT`, is of `TEXT` beside a `CITEXT`.
+    ListedTextsShareAType,
 }
 
 impl From<Rule> for Version {
@@ -39,7 +43,10 @@ impl From<Rule> for Version {
             | Rule::SchemasTellTablesApart
             | Rule::DomainsBeforeEnums => Self::SECOND,
             Rule::DatesOnClocks => Self::THIRD,
-            Rule::SpansFromNowAreFinite | Rule::SubqueriesCanBeKeys => Self::FOURTH,
+            Rule::SpansFromNowAreFinite
+            | Rule::SubqueriesCanBeKeys
+            | Rule::TiesBySortKeys
+            | Rule::ListedTextsShareAType => Self::FOURTH,
         }
     }
 }

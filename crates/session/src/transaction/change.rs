@@ -16,7 +16,7 @@ use repr::RelationId;
 use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source, Verb};
 
 use super::overlay::diffs;
-use super::validate::{check_rows_remain, check_scan};
+use super::validate::{check_rows_remain, check_scan, has_any_row};
 use super::{Isolation, Transaction, kept_bytes, tables_under};
 use crate::replaced;
 
@@ -79,15 +79,27 @@ impl Transaction {
         if plan.empties_table() {
             self.state.emptied.add(&self.as_committed(table).clone(), self.state.savepoints_made)?;
         }
-        if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
-            self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
-        }
+        self.note_touched_rows(&plan, &changes).await?;
         let written_rows = changes.batches.iter().map(RecordBatch::num_rows).sum();
         changes.batches.into_iter().try_for_each(|batch| self.keep(table, batch, plan.needs_new_keys()))?;
         if let Some(given) = plan.signed_columns() {
             self.require_own_retractions(table, written_rows, |name| given.iter().any(|it| it == name))?;
         }
         Ok((changes.rows, changes.returned))
+    }
+
+    /// Notes whether an `UPDATE` or a `DO UPDATE` has left a row as it was.
+    pub(super) async fn note_touched_rows(&mut self, plan: &Prepared, changes: &Changes) -> Result<()> {
+        if self.mode().isolation != Isolation::RepeatableRead || self.state.touched_a_row {
+            return Ok(());
+        }
+        self.state.touched_a_row = match plan.target().zip(self.state.reading.as_ref()) {
+            Some((table, snapshot)) if plan.updates_on_conflict() => {
+                Box::pin(has_any_row(snapshot, table, &changes.batches)).await?
+            }
+            _ => changes.leaves_a_row_unchanged()?,
+        };
+        Ok(())
     }
 
     /// Leaves in `plan` the one that it ran.

@@ -78,6 +78,7 @@ impl Transaction {
         let source = self.source(reading, &latest)?;
         let changes = upsert.changes(&*source, self.room_bytes()).await?;
         self.note_use(table)?;
+        self.note_touched_rows(plan, &changes).await?;
         changes.batches.into_iter().try_for_each(|batch| self.keep(table, batch, false))?;
         Ok(Some((changes.rows, changes.returned)))
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::row::{RowConverter, SortField};
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{LockSet, Reading};
@@ -150,6 +151,26 @@ pub async fn check_rows_remain(snapshot: &Reading, latest: &Reading, scan: Arc<S
         }
     }
     Ok(())
+}
+
+/// Whether `snapshot` has one of the rows that `batches` write to `table` just so. No batch has a primary key twice.
+pub async fn has_any_row(snapshot: &Reading, table: &Arc<Relation>, batches: &[RecordBatch]) -> Result<bool> {
+    if snapshot.catalog().by_id(table.id).is_none() {
+        return Ok(false);
+    }
+    for signed in batches.iter().filter(|signed| diffs(signed).first().is_some_and(|diff| *diff > 0)) {
+        let rows =
+            RowConverter::new(signed.columns().iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
+        let written = rows.convert_columns(signed.columns())?;
+        let written = HashSet::<_>::from_iter(written.iter());
+        let mut stored = snapshot.scan(Arc::new(Scan::of_keys(table, &table.keys_of(signed))?));
+        while let Some(batch) = stored.try_next().await? {
+            if rows.convert_columns(batch.columns())?.iter().any(|row| written.contains(&row)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Fails if the relation has got a successor, since all later changes are that one's.

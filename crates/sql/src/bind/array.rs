@@ -9,12 +9,14 @@ use repr::SqlType;
 
 use super::expr::quoted;
 use super::reference::{as_array, vector_in};
+use super::select::without_parentheses;
 use super::{Binder, comparison};
 use crate::functions::Internal;
 use crate::kernel::Arithmetic::Add;
 use crate::kernel::array;
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Declared};
+use crate::version_gate::Rule;
 use crate::{Edition, Error, Result, SqlState, ast};
 
 /// An array that is written out, or is a parameter.
@@ -30,11 +32,32 @@ impl Binder<'_> {
     pub(super) fn array_items(&mut self, array: &ast::Expr, like: &SqlType) -> Result<Vec<Scalar>> {
         let Items { items, item_type } = self.array(array, like)?;
         let mut items = items.unwrap_or_else(|| vec![build::null(&item_type)]);
+        if item_type == SqlType::Unknown && items.iter().all(Scalar::is_open_text) {
+            self.decide_open_items(&mut items, array, like)?;
+        }
         self.alike(&SqlType::Unknown, items.iter_mut().collect())?;
         if like.is_text() || items.iter().any(Scalar::is_text) {
             self.unify_texts(None, items.iter_mut().collect())?;
         }
         Ok(items)
+    }
+
+    /// `ARRAY['a']` is of `TEXT` whatever it meets, and `'{a}'` is an array of `like`. Only two types of text can tell.
+    fn decide_open_items(&mut self, items: &mut [Scalar], array: &ast::Expr, like: &SqlType) -> Result<()> {
+        let is_constructed = matches!(without_parentheses(array), ast::Expr::Array(_));
+        for item in items {
+            let is_padded = item.as_text().is_some_and(|text| text.ends_with(' '));
+            *item = match like {
+                SqlType::Citext if is_constructed && self.gate.has(Rule::ListedTextsShareAType) => {
+                    self.decide(item.clone(), &SqlType::Text)?
+                }
+                SqlType::Char if !is_constructed && is_padded && self.gate.has(Rule::ListedTextsShareAType) => {
+                    self.without_last_blanks(item.clone())?
+                }
+                _ => continue,
+            };
+        }
+        Ok(())
     }
 
     /// A parameter whose type is open becomes an array of `like`.

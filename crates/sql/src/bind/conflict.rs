@@ -38,11 +38,12 @@ impl Binder<'_> {
         let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
         let existing = old.tree.filter(listed.collect());
         let change = RowChange { stored: old_columns.clone(), proposed: Some(new.clone()), ..RowChange::default() };
-        let new = if returned {
-            let (tree, order) = self.ordered(new.tree, new.order);
-            Bound { tree, order, ..new }
+        let may_skip_an_update = matches!(action, ast::OnConflictAction::DoUpdate(it) if it.selection.is_some());
+        let (new, arrival) = if returned || may_skip_an_update {
+            let (tree, arrival) = self.ordered(new.tree, new.order.clone());
+            (Bound { tree, order: if returned { arrival.clone() } else { new.order }, ..new }, arrival)
         } else {
-            new
+            (new, Order::new())
         };
         let new = Bound { tree: checked(table, new.tree, &columns)?, ..new };
         let available = new.tree.columns();
@@ -56,6 +57,7 @@ impl Binder<'_> {
             let first = rows.map(sort_keys).first(new_key, order, &mut self.ids);
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
+        self.effects.updates_on_conflict = true;
         let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
         let names = [
             name_all(Some(name), None, old.outputs)?,
@@ -78,14 +80,13 @@ impl Binder<'_> {
                 values.extend(old_columns.iter().map(Column::scalar));
             }
             let function = WindowFunction::Aggregate(Aggregator::Count);
-            let window = Window {
-                function,
-                args: Vec::new(),
-                partition: new_key,
-                order: Vec::new(),
-                ties: Vec::new(),
-                frame: WindowFrame::new(None),
+            // A row that is written must be the last of its key. So each counts itself, and those that come after it.
+            let backwards = |(key, way): (Column, Direction)| {
+                (key, Direction { descending: !way.descending, nulls_first: !way.nulls_first })
             };
+            let order = Order::from_iter(arrival.into_iter().filter(|_| may_skip_an_update).map(backwards));
+            let frame = WindowFrame::new(may_skip_an_update.then_some(false));
+            let window = Window { function, args: Vec::new(), partition: new_key, order, ties: Vec::new(), frame };
             let counted =
                 Tree::Window { input: Box::new(new.tree.map(sort_keys)), column: count, window: Box::new(window) };
             let kept = condition.map(|condition| build::case([(is_new.clone(), build::boolean(true))], condition));

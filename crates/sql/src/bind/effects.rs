@@ -13,6 +13,8 @@ pub struct Effects {
     pub skips_any_conflict: bool,
     /// Whether it has an `ON CONFLICT` that may leave a row as it is.
     pub may_yield: bool,
+    /// Whether it has `DO UPDATE`.
+    pub updates_on_conflict: bool,
     /// Whether it is an `UPDATE` that may change a primary key.
     pub assigns_key: bool,
     /// Whether it has `FOR UPDATE`.

@@ -10,7 +10,7 @@ use super::function::arguments;
 use super::scope::{Item, Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, RowsCall, Site, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::functions::Builtin;
-use crate::logical_plan::{JoinKind, Order, Origin, Tree, definitions};
+use crate::logical_plan::{Barrier, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{parameter_index, parse_query, span_of};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
@@ -276,8 +276,10 @@ impl Binder<'_> {
             }
             Kind::View => {
                 let bound = self.expand(relation)?;
-                let is_barrier = self.is_barrier(relation, &bound.tree);
-                Ok(if is_barrier { Bound { tree: bound.tree.fenced(), ..bound } } else { bound })
+                Ok(match self.barrier_for(relation) {
+                    Some(barrier) => Bound { tree: bound.tree.behind(barrier), ..bound },
+                    None => bound,
+                })
             }
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 match relation.emission.as_ref().and_then(|emission| self.catalog.by_id(emission.closed)) {
@@ -296,15 +298,14 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether nothing that can fail may be moved into `view`, since a failure would tell of a row that the view hides.
-    ///
-    /// A one-off scan needs no fence: it tests the view's conditions first. A stored plan must not depend on grants, which change.
-    fn is_barrier(&self, view: &Relation, tree: &Tree) -> bool {
-        let is_of_scan = |it: &&Tree| matches!(it, Tree::Get { .. } | Tree::Map { .. } | Tree::Filter { .. });
-        self.has_barriers
-            || self.session.is_some()
-                && self.catalog.users().any(|user| user.reads_only_by_grant(view.lineage))
-                && !tree.operators().iter().all(is_of_scan)
+    /// The one that `view` needs, if its reader may not see all that it is made from. A stored plan must not depend on grants,
+    /// which change.
+    fn barrier_for(&self, view: &Relation) -> Option<Barrier> {
+        if self.session.is_none() {
+            return self.has_barriers.then_some(Barrier::InMaterializedView);
+        }
+        let is_granted = || self.catalog.users().any(|user| user.reads_only_by_grant(view.lineage));
+        (self.has_barriers || is_granted()).then_some(Barrier::InQuery)
     }
 
     /// A view's query, which sees nothing of the statement that names it.
@@ -333,12 +334,13 @@ impl Binder<'_> {
 
     /// The rows that a materialized view would hold, where its query leaves a choice too. They have no order.
     pub(super) fn compute(&mut self, view: &Relation) -> Result<Bound> {
-        let session = self.session.take();
+        let around = (self.session.take(), self.has_barriers);
+        self.has_barriers |= self.catalog.has_barriers(view);
         let bound = self.expand(view);
-        self.session = session;
+        (self.session, self.has_barriers) = around;
         let Bound { mut tree, outputs, order: _ } = bound?;
         let values = Vec::from_iter(outputs.iter().map(|(_, column)| column.clone()));
-        tree.choose_as_a_view(&values, &mut self.ids);
+        tree.choose_as_a_view(&values, &mut self.ids, &mut self.gate);
         // A view of this one breaks ties in the order of these columns.
         let columns = Vec::from_iter(values.iter().map(|value| self.ids.copy(value)));
         let tree = tree.map(definitions(&columns, &values));

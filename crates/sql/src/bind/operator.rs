@@ -343,7 +343,13 @@ impl Binder<'_> {
         for subquery in &self.scope().subqueries {
             given.extend(subquery.rows.tree.free_columns().is_subset(&given).then(|| subquery.column.clone()));
         }
-        let constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.uses_only(&given)));
+        let mut constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.uses_only(&given)));
+        let has_text = constants.iter().any(|item| self.text_type(item) == Some(SqlType::Text));
+        for item in constants.iter_mut().filter(|item| has_text && item.data_type() == SqlType::Citext) {
+            if value.data_type() == SqlType::Citext && self.gate.has(Rule::ListedTextsShareAType) {
+                **item = build::cast(item.clone(), &SqlType::Text);
+            }
+        }
         if constants.len() > 1 { self.unify_texts(Some(value), constants) } else { Ok(()) }
     }
 

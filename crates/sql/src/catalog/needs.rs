@@ -3,7 +3,7 @@
 //! A statement's needs come from what the binder has bound, by id. They are judged against the latest catalog each time,
 //! so nothing that a user has made, such as a view or a column's default, keeps a right that was taken away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use repr::RelationId;
@@ -18,6 +18,11 @@ pub enum Need {
     /// Each of these, or the rights that cover it.
     Each(Vec<(Privilege, Arc<Relation>)>),
     Statement(Arc<StatementNeed>),
+    /// To stream into whichever version this table has when the need is judged, since a batch is written to that.
+    Stream {
+        table: Arc<Relation>,
+        is_signed: bool,
+    },
     /// Any way to write to each of the tables with these lineages.
     AnyWriteTo(Vec<RelationId>),
     /// Any way to write to any table.
@@ -51,8 +56,7 @@ impl Need {
 
     /// That of a stream of updates, which always replaces by key.
     pub fn to_stream(table: &Arc<Relation>, is_signed: bool) -> Self {
-        let replacing = (table.kind == Kind::UpsertTable).then_some(Privilege::Update);
-        Self::on(table, to_insert(table, is_signed).into_iter().chain(replacing))
+        Self::Stream { table: table.clone(), is_signed }
     }
 
     /// To keep other writers out of `relations`. A view is locked by its tables.
@@ -129,10 +133,20 @@ impl Catalog {
             }
             _ if user.rights >= Rights::Write => None,
             Need::Each(needs) => return user.check_each(needs.iter().filter(is_lasting)),
+            Need::Stream { table, is_signed } => {
+                let table = self.current(table.lineage).unwrap_or(table);
+                let replacing = (table.kind == Kind::UpsertTable).then_some(Privilege::Update);
+                return self
+                    .check_need(user, &Need::on(table, to_insert(table, *is_signed).into_iter().chain(replacing)));
+            }
             Need::Statement(need) => {
                 user.check_each(need.each.iter().filter(is_lasting))?;
+                need.each.iter().try_for_each(|(_, relation)| user.check_version(relation))?;
                 let views = if user.rights < Rights::Read { &need.views[..] } else { &[] };
-                return views.iter().try_for_each(|(view, inputs)| self.check_owner_reads(user, view, inputs));
+                return views.iter().try_for_each(|(view, inputs)| {
+                    self.check_owner_reads(user, view, inputs)?;
+                    self.check_barriers(view)
+                });
             }
             Need::AnyWriteTo(tables) if tables.iter().all(|id| id.is_provisional() || writes(id)) => None,
             Need::AnyWrite if user.privileges.keys().any(writes) => None,
@@ -159,14 +173,34 @@ impl Catalog {
     /// The materialized views that need barriers and were planned without: by a restore, by an earlier release, or while
     /// their owners had `READ`. Any successor has them.
     pub fn lacking_barriers(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        let is_plain = |id| self.by_id(id).is_some_and(|input| input.kind == super::Kind::View);
-        let lacking = self.definitions.values().filter(move |view| {
-            view.is_visible()
-                && !view.has_barriers
-                && view.depends_on.iter().copied().any(is_plain)
-                && self.needs_barriers(view)
-        });
+        let lacking = self.definitions.values().filter(|view| view.is_visible() && self.lacks_barriers(view));
         lacking.filter_map(|view| self.by_id(view.id))
+    }
+
+    fn lacks_barriers(&self, view: &super::Definition) -> bool {
+        !view.has_barriers && self.needs_barriers(view) && self.expands_a_view(view.depends_on.iter().copied())
+    }
+
+    /// Whether one of `named` is a plain view, or a function that leads to one.
+    fn expands_a_view(&self, named: impl IntoIterator<Item = RelationId>) -> bool {
+        let (mut pending, mut seen) = (Vec::from_iter(named), BTreeSet::new());
+        while let Some(id) = pending.pop() {
+            match self.by_id(id).filter(|_| seen.insert(id)) {
+                Some(input) if input.kind == Kind::View => return true,
+                Some(input) if input.kind == Kind::Function => pending.extend(input.depends_on.iter()),
+                _ => {}
+            }
+        }
+        false
+    }
+
+    /// Whether such a view fails may depend on hidden rows.
+    fn check_barriers(&self, view: &Relation) -> Result<()> {
+        if !self.definitions.get(&view.id).is_some_and(|definition| self.lacks_barriers(definition)) {
+            return Ok(());
+        }
+        let message = format!("\"{}\" is being built again for the rights that its owner has now", view.name);
+        Err(Error::new(SqlState::new(b"55000"), message).with_hint("Try again when it has been built."))
     }
 
     /// A view with no owner may read anything. So a user can't go while one of its views reads what it may not.

@@ -29,6 +29,10 @@ pub struct User {
     /// Those of relations that have been dropped stay until the user's next grant.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub privileges: BTreeMap<RelationId, BTreeSet<Privilege>>,
+    /// By lineage, the version that a view had when `SELECT` on it was granted, unless that was its first. Earlier ones may
+    /// have shown what it hides.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub granted_versions: BTreeMap<RelationId, RelationId>,
 }
 
 /// Rights on everything. Each includes those before it.
@@ -65,6 +69,17 @@ impl User {
             format!("{} ON {name}", format!("{privilege:?}").to_uppercase())
         };
         self.refuse(lacked.map(spelled))
+    }
+
+    /// Fails if it has only a grant on `view`, and that is of a later version.
+    pub(super) fn check_version(&self, view: &Relation) -> Result<()> {
+        let is_earlier = self.granted_versions.get(&view.lineage).is_some_and(|granted| view.id < *granted);
+        if !is_earlier || self.rights >= Rights::Read || self.owns(view.lineage) {
+            return Ok(());
+        }
+        let message =
+            format!("permission denied: user \"{}\" was granted a later version of \"{}\"", self.name, view.name);
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Start again from a snapshot."))
     }
 
     /// Whether it has been granted `relation`, and perhaps not what that is made from.
@@ -149,8 +164,15 @@ impl Catalog {
             UserAction::Limit(most) => user.change_rights(|granted| granted.retain(|rights| rights <= most)),
             UserAction::GrantOn(privileges, objects) => {
                 self.forget_lost_grants(&mut user);
+                let is_read =
+                    |id: &RelationId| user.privileges.get(id).is_some_and(|it| it.contains(&Privilege::Select));
+                user.granted_versions.retain(|id, _| is_read(id));
                 for id in self.granted_on(objects, &change.path)? {
-                    user.privileges.entry(id).or_default().extend(privileges);
+                    let held = user.privileges.entry(id).or_default();
+                    let is_new = !held.contains(&Privilege::Select) && privileges.contains(&Privilege::Select);
+                    held.extend(privileges);
+                    let view = self.current(id).filter(|it| is_new && it.form == super::Form::View && it.id != id);
+                    user.granted_versions.extend(view.map(|view| (id, view.id)));
                 }
             }
             UserAction::RevokeOn(privileges, objects) => {

@@ -7,6 +7,8 @@
 //! - What ranks rows, or depends on their order, tells them apart by the columns that are read in or above any of its
 //!   copies, and breaks ties by those. It goes by no others, so signed counts cancel as they would with no copies.
 //! - `random()` becomes a hash of the columns in which all copies agree, and of the row's number among its equals.
+//!
+//! A one-off query runs a recursion's step once for each level. So what the step reads counts as copied, but for its own draws.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +18,8 @@ use repr::SqlType;
 use super::draw::number_of;
 use super::{Aggregator, Direction, Ids, JoinKind, Order, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Op, Scalar, build};
+use crate::types::has_equality;
+use crate::version_gate::{Rule, VersionGate};
 
 /// The ids of columns, with that of the original for a column of a [`Tree::renamed`] copy.
 type Originals = BTreeSet<usize>;
@@ -31,8 +35,8 @@ impl Tree {
     }
 
     /// Has a one-off query break ties as a materialized view with these `outputs` does, whichever of them are then read.
-    pub fn choose_as_a_view(&mut self, outputs: &[Column], ids: &mut Ids) {
-        let mut copies = Copies::new(ids, true);
+    pub fn choose_as_a_view(&mut self, outputs: &[Column], ids: &mut Ids, gate: &mut VersionGate) {
+        let mut copies = Copies::new(ids, gate, true);
         copies.note_uses(self, &outputs.iter().cloned().collect());
         copies.choose_as_a_view(self);
     }
@@ -95,10 +99,13 @@ impl Tree {
 }
 
 /// `outputs` are the columns that the statement gives or is sorted by.
-pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], is_view: bool, ids: &mut Ids) {
+pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], is_view: bool, ids: &mut Ids, gate: &mut VersionGate) {
     tree.draw_once(ids);
-    let mut copies = Copies::new(ids, is_view);
+    let mut copies = Copies::new(ids, gate, is_view);
     copies.note_uses(tree, &outputs.iter().cloned().collect());
+    if !is_view {
+        copies.count_levels(tree);
+    }
     copies.choosers.retain(|_, chooser| chooser.copies > 1);
     copies.draws = copies.find_draws(tree);
     copies.remove_choices(tree);
@@ -106,6 +113,7 @@ pub(super) fn make_agree(tree: &mut Tree, outputs: &[Column], is_view: bool, ids
 
 struct Copies<'a> {
     ids: &'a mut Ids,
+    gate: &'a mut VersionGate,
     is_view: bool,
     /// The columns that some copy uses.
     used: Originals,
@@ -126,17 +134,19 @@ struct Chooser {
 }
 
 impl<'a> Copies<'a> {
-    fn new(ids: &'a mut Ids, is_view: bool) -> Self {
-        Self { ids, is_view, used: Originals::new(), choosers: BTreeMap::new(), draws: BTreeMap::new() }
+    fn new(ids: &'a mut Ids, gate: &'a mut VersionGate, is_view: bool) -> Self {
+        Self { ids, gate, is_view, used: Originals::new(), choosers: BTreeMap::new(), draws: BTreeMap::new() }
     }
 
     /// A view ranks by all the columns that it keeps, and joins texts in their own order.
-    fn choose_as_a_view(&self, tree: &mut Tree) {
+    fn choose_as_a_view(&mut self, tree: &mut Tree) {
         if let Some(chooser) = self.copied_chooser(tree) {
             let mut keys = self.inputs_among(tree, &chooser.read);
             if chooser.copies == 1 {
                 keys.retain(|key| chooser.last_read.contains(key));
                 keys.sort();
+            } else {
+                keys = self.with_sort_keys(tree, keys);
             }
             break_ties(tree, &keys);
         }
@@ -187,6 +197,39 @@ impl<'a> Copies<'a> {
         tree.inputs().into_iter().for_each(|input| self.note_uses(input, &below));
     }
 
+    /// Counts one more copy of each chooser that a step runs on the same rows at every level.
+    fn count_levels(&mut self, tree: &Tree) {
+        for (recursion, step) in steps_in(tree) {
+            for operator in step.operators() {
+                let number = self.chooser_number(operator).filter(|_| !operator.reads_working_rows(recursion));
+                number.into_iter().for_each(|number| self.choosers.entry(number).or_default().copies += 1);
+            }
+        }
+    }
+
+    /// What `operator` ranks by, if it is to take the least rows by `keys`. A value that has a sort key comes after all of
+    /// those, and only tells its spellings apart.
+    fn with_sort_keys(&mut self, operator: &mut Tree, keys: Vec<Column>) -> Vec<Column> {
+        let Tree::Top { input, top: Top { ranking: Ranking::RowNumber, partition, order, .. } } = operator else {
+            return keys;
+        };
+        let is_ranked = |key: &Column| partition.contains(key) || order.iter().any(|(column, _)| column == key);
+        let has_sort_key =
+            |key: &Column| build::needs_sort_key(&key.data_type) && has_equality(&key.data_type) && !is_ranked(key);
+        if !keys.iter().any(has_sort_key) || !self.gate.has(Rule::TiesBySortKeys) {
+            return keys;
+        }
+        let (mut computed, mut ranked) = (Vec::new(), keys.clone());
+        for key in ranked.iter_mut().filter(|key| has_sort_key(key)) {
+            let value = build::sortable(key.scalar());
+            *key = self.ids.column("key", value.data_type());
+            computed.push((key.clone(), value));
+        }
+        **input = std::mem::replace(&mut **input, Tree::unit()).map(computed);
+        ranked.extend(keys.into_iter().filter(has_sort_key));
+        ranked
+    }
+
     /// What `operator` shares with its copies, if it is a [`Chooser`].
     fn chooser_number(&self, operator: &Tree) -> Option<usize> {
         match operator {
@@ -208,8 +251,11 @@ impl<'a> Copies<'a> {
     fn find_draws(&self, tree: &Tree) -> BTreeMap<usize, Originals> {
         let mut seen = BTreeMap::<usize, Originals>::new();
         let mut copied = BTreeMap::new();
-        for operator in tree.operators() {
-            for number in operator.draws().into_keys() {
+        // A call that is older than a recursion is in a `WITH` query that the step only reads.
+        let steps =
+            steps_in(tree).flat_map(|(recursion, step)| step.operators().into_iter().map(move |it| (it, recursion)));
+        for (operator, before) in tree.operators().into_iter().map(|it| (it, usize::MAX)).chain(steps) {
+            for number in operator.draws().into_keys().filter(|number| *number < before) {
                 let own = self.used_inputs(operator).iter().map(|column| self.ids.original(column)).collect();
                 let shared = seen.get(&number).map_or_else(|| Originals::clone(&own), |others| others & &own);
                 if seen.insert(number, shared.clone()).is_some() {
@@ -223,6 +269,7 @@ impl<'a> Copies<'a> {
     fn remove_choices(&mut self, tree: &mut Tree) {
         if let Some(chooser) = self.copied_chooser(tree) {
             let keys = self.inputs_among(tree, &chooser.read);
+            let keys = self.with_sort_keys(tree, keys);
             break_ties(tree, &keys);
         }
         if matches!(tree, Tree::Top { top, .. } if top.drops_signs) {
@@ -280,6 +327,14 @@ impl<'a> Copies<'a> {
         };
         operator.scalars_mut().into_iter().for_each(|scalar| *scalar = scalar.rewrite(&hashed));
     }
+}
+
+/// The step of each recursion in `tree`, after that recursion's number.
+fn steps_in(tree: &Tree) -> impl Iterator<Item = (usize, &Tree)> {
+    tree.operators().into_iter().filter_map(|operator| match operator {
+        Tree::Recursive { branches, recursion, .. } => Some((recursion.number, &branches[1].tree)),
+        _ => None,
+    })
 }
 
 fn break_ties(operator: &mut Tree, keys: &[Column]) {

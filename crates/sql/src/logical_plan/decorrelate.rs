@@ -123,7 +123,9 @@ impl Dependent<'_> {
         }
         // A recursion might not end for another value.
         let is_recursive = inner.operators().iter().any(|operator| matches!(operator, Tree::Recursive { .. }));
-        let open = !is_recursive && !inner.all_scalars().any(Scalar::can_fail);
+        // A view can't reduce a recursion's working rows to their distinct values.
+        let has_no_values = || self.is_of_view && self.source.reads_enclosing_recursion();
+        let open = !is_recursive && (!inner.all_scalars().any(Scalar::can_fail) || has_no_values());
         let domain = Domain { columns, digested: Vec::new(), open, recursions: Vec::new() };
         Some(if self.is_of_view { Domain { digested: domain.worth_digesting(inner), ..domain } } else { domain })
     }

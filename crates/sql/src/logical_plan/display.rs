@@ -38,6 +38,7 @@ impl Tree {
             Self::Recursive { recursion, .. } => {
                 format!("Recursive union{} {}", if recursion.identity.is_some() { "" } else { " all" }, recursion.name)
             }
+            Self::Top { top, .. } if top.barrier.is_some() => "Barrier".to_owned(),
             Self::Top { top, .. } if top.drops_signs => "Drop signs".to_owned(),
             Self::Top { top, .. } => {
                 let limit = top.limit.map_or_else(|| "all".to_owned(), |limit| limit.to_string());

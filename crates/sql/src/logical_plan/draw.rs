@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use datafusion::common::ScalarValue;
 use repr::SqlType;
 
 use super::{Ids, Tree};
@@ -33,6 +34,18 @@ impl Tree {
                 Some(build::kernel(Kernel::Draw, [&salt, row].concat(), SqlType::Float64))
             })
         });
+    }
+
+    /// Makes the seeded draws in the step of the recursion with this `number` differ from one `level` to the next. Calls that
+    /// are older than the recursion are in a `WITH` query, whose rows stay the same.
+    pub fn seed_level(&mut self, number: usize, level: u64) {
+        let reseeded = |part: &Scalar| {
+            let (Op::Kernel(Kernel::Draw), [seed, call, row @ ..]) = part.as_call()? else { return None };
+            let is_own = matches!(call.as_literal(), Some(&ScalarValue::UInt64(Some(call))) if call > number as u64);
+            let salt = [seed.clone(), call.clone(), build::literal(level)];
+            is_own.then(|| build::kernel(Kernel::Draw, [&salt, row].concat(), SqlType::Float64))
+        };
+        self.rewrite(&|scalar| scalar.rewrite(&reseeded));
     }
 
     /// The calls of `random()` in this operator's own expressions, by their numbers.

@@ -42,6 +42,7 @@ pub(super) fn push(mut tree: Tree, mut predicates: Vec<Scalar>) -> Tree {
             substituted(&take_within(&mut predicates, &keys.iter().map(|(key, _)| key.clone()).collect()), keys)
         }
         Tree::Unnest { input, .. } => take_within(&mut predicates, &input.columns()),
+        Tree::Top { input, top: Top { barrier: Some(barrier), .. } } => barrier.admit(input, &mut predicates),
         Tree::Top { top, .. } if top.drops_signs => std::mem::take(&mut predicates),
         Tree::Top { top, .. } if top.is_fence() => predicates.extract_if(.., |test| !test.can_fail()).collect(),
         Tree::Top { top, .. } => {
@@ -137,6 +138,9 @@ fn narrow_domains(right: &mut Tree, left: &Columns, predicates: &[Scalar]) {
     let predicates = Vec::from_iter(predicates.iter().filter(is_of_left));
     let mut pending = if predicates.is_empty() { Vec::new() } else { vec![right] };
     while let Some(operator) = pending.pop() {
+        if matches!(operator, Tree::Top { top, .. } if top.barrier.is_some()) {
+            continue;
+        }
         if !matches!(operator, Tree::Reduce { input, .. } if !input.columns().is_disjoint(left)) {
             pending.extend(operator.inputs_mut());
         } else if let Tree::Reduce { input, .. } = operator {

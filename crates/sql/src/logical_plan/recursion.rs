@@ -1,5 +1,7 @@
 //! What is peculiar to a [`Tree::Recursive`], whose step reads the rows of the level before it.
 
+use std::collections::BTreeSet;
+
 use super::{Branch, Origin, Tree};
 use crate::scalar::Column;
 
@@ -34,6 +36,19 @@ impl Tree {
 
     pub fn reads_working_rows(&self, number: usize) -> bool {
         self.operators().iter().any(|operator| operator.is_working_rows(number))
+    }
+
+    /// Whether it is a part of a step, and reads that step's working rows.
+    pub fn reads_enclosing_recursion(&self) -> bool {
+        let (mut read, mut own) = (BTreeSet::new(), BTreeSet::new());
+        for operator in self.operators() {
+            match operator {
+                Self::Get { origin: Origin::Working(number), .. } => _ = read.insert(*number),
+                Self::Recursive { recursion, .. } => _ = own.insert(recursion.number),
+                _ => {}
+            }
+        }
+        !read.is_subset(&own)
     }
 
     /// Changes each leaf that reads the working rows of one recursion.

@@ -125,6 +125,15 @@ impl Rows {
         self
     }
 
+    /// The same rows, with no filter put off. So no later expression is evaluated before one of them, or in one step with it.
+    pub fn filtered(self) -> Result<Self> {
+        if self.filters.is_empty() && self.stored.is_some() {
+            return Ok(self);
+        }
+        let base = self.flow_resolved(&Vec::from_iter((0..self.width()).map(|position| self.at(position))))?;
+        Ok(Self { base, filters: Vec::new(), stored: None, ..self })
+    }
+
     /// Whether a resolved expression may be NULL in a row that passes the filters.
     pub fn is_nullable(&self, resolved: &Scalar) -> bool {
         let declared = (0..self.width()).filter(|&position| !self.base.columns().field(position).is_nullable());

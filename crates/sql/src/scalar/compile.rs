@@ -190,7 +190,7 @@ pub fn may_search(op: &Op) -> bool {
     }
 }
 
-fn may_be_long(data_type: &SqlType) -> bool {
+pub fn may_be_long(data_type: &SqlType) -> bool {
     data_type.is_text() || *data_type == SqlType::Bytea || data_type.is_held_as_printed() && !data_type.is_numeric()
 }
 

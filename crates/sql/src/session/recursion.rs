@@ -63,7 +63,7 @@ impl Levels {
             let mut found = self.recursion.identity.map(|columns| Found::new(&self.schema, columns)).transpose()?;
             let formula = Planning::Statement.run(|| Formula::of(&self.step, self.recursion.number))?;
             let mut level = self.run(self.anchor.clone()).await?;
-            loop {
+            for depth in 1.. {
                 let mut working = Vec::new();
                 while let Some(batch) = level.try_next().await? {
                     let mut batch = with_schema(&batch, &self.schema)?;
@@ -81,16 +81,19 @@ impl Levels {
                 budget::check()?;
                 level = match formula.clone() {
                     Some(formula) => stream::iter(working).map(move |batch| formula.apply(&batch)).boxed(),
-                    None => self.after(working).await?,
+                    None => self.after(working, depth).await?,
                 };
             }
         })
     }
 
-    /// The step's rows, given those of the last level.
-    async fn after(&self, working: Vec<RecordBatch>) -> Result<Batches> {
+    /// The step's rows at `depth`, given those of the last level.
+    async fn after(&self, working: Vec<RecordBatch>, depth: u64) -> Result<Batches> {
         let (mut step, number) = (self.step.clone(), self.recursion.number);
-        let is_narrowed = Planning::Statement.run(|| narrow::by_working_rows(&mut step.tree, number, &working))?;
+        let is_narrowed = Planning::Statement.run(|| {
+            step.tree.seed_level(number, depth);
+            narrow::by_working_rows(&mut step.tree, number, &working)
+        })?;
         if let Some(source) = self.source.as_ref().filter(|_| is_narrowed) {
             Box::pin(narrow::joins(&self.catalog, &**source, &mut step.tree)).await?;
         }

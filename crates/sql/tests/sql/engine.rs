@@ -22,6 +22,8 @@ pub struct Engine {
     pub catalog: Arc<Catalog>,
     cluster: LocalCluster,
     pub session: Session,
+    /// Who changes the catalog, if not an administrator.
+    pub user: Option<Arc<str>>,
     runtime: tokio::runtime::Runtime,
 }
 
@@ -67,6 +69,7 @@ impl Engine {
             cluster: LocalCluster::new(3, catalog.plan(), START).unwrap(),
             catalog,
             session: Session::default(),
+            user: None,
             runtime: tokio::runtime::Builder::new_current_thread().build().unwrap(),
         };
         engine.run(setup).unwrap();
@@ -122,13 +125,18 @@ impl Engine {
     fn run_one(&mut self, statement: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         match statement {
             Statement::Alter(alter) => {
-                if let Some(catalog) =
-                    self.catalog.alter(&alter.within(self.session.zone(), self.session.path()))?.catalog
-                {
+                let mut alter = alter.within(self.session.zone(), self.session.path());
+                alter.user.clone_from(&self.user);
+                if let Some(catalog) = self.catalog.alter(&alter)?.catalog {
                     self.catalog = Arc::new(catalog);
                     self.cluster.set_plan(&self.catalog.plan());
                     self.tick(Vec::new());
                 }
+                Ok(Vec::new())
+            }
+            Statement::User(change) => {
+                let altered = sql::Change::User(change.clone(), String::new()).apply(&self.catalog)?;
+                self.catalog = altered.catalog.map_or_else(|| self.catalog.clone(), Arc::new);
                 Ok(Vec::new())
             }
             Statement::Explain(subject) => Ok(self

@@ -1,6 +1,7 @@
 //! SQL from text to answers, on workers in this process.
 
 mod answers;
+mod barriers;
 mod binding;
 mod catalog;
 mod clauses;
