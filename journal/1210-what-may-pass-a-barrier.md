@@ -27,7 +27,7 @@ A materialized view puts filters off, and joins several into one step. At a barr
 ## The tester
 
 `crates/sql/tests/sql/barriers.rs` draws a view, a condition, a probe and a trap. It runs each probe as a query and as the reader's materialized view, with and without hidden rows, and compares the
-answers and the errors. Another test shows that each trap fails for the hidden rows.
+answers and the errors. Another test shows that each trap fails for the hidden rows. Seeds 0 to 1,499 passed, and 60 take about 7 s of a core.
 
 ## Cost
 

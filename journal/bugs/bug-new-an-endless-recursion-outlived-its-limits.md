@@ -9,6 +9,6 @@ with no allowance left, and so were never ready.
 
 **Fix:** They are polled outside that allowance.
 
-**Test:** `tests/security/test_statement_limits.py`.
+**Test:** `tests/security/test_statement_limits.py`. On a busy machine that passes without the fix too, so `crates/gateway/src/postgres/interrupt.rs` has one that does not depend on the load.
 
 **Cost:** none that we know of.

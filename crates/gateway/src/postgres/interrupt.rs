@@ -147,3 +147,23 @@ impl Interrupt {
 fn cancelled() -> Error {
     Error::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_uses_up_every_poll_is_stopped_at_its_time_limit() {
+        let (_cancel, cancelled) = watch::channel(());
+        let mut interrupt = Interrupt::new(cancelled);
+        interrupt.start_clock(Some(Duration::from_millis(50)));
+        let began = Instant::now();
+        let work = async {
+            while began.elapsed() < Duration::from_secs(30) {
+                tokio::task::coop::consume_budget().await;
+            }
+            Ok(())
+        };
+        assert_eq!(interrupt.watch(work).await.unwrap_err().sqlstate, SqlState::QUERY_CANCELED);
+    }
+}
