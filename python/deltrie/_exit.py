@@ -1,29 +1,13 @@
 """Makes a program that is already ending fail, and keeps the rest of its cleanup."""
 
-import atexit
+import ctypes
 import multiprocessing
 import os
 import sys
 import threading
-from typing import Any, TextIO
 
+_FAILURE = 120
 _has_failed = threading.Lock()
-
-
-class _Unflushable:
-    """Once its main thread has ended, only a standard stream that can't be flushed changes Python's exit status, to 120."""
-
-    closed = False
-
-    def __init__(self, stream: TextIO) -> None:
-        self._stream = stream
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._stream, name)
-
-    def flush(self) -> None:
-        self._stream.flush()
-        raise OSError("a producer has not saved its batches")
 
 
 class Guard(threading.Thread):
@@ -44,20 +28,22 @@ def is_in_handler() -> bool:
     return threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
 
 
+def is_unheeded() -> bool:
+    """Whether this is a child of `multiprocessing`. A pool ends its workers at any time, and ignores their status."""
+    return multiprocessing.parent_process() is not None
+
+
 def fail() -> None:
     """For a guard or a handler, once the exit has begun."""
-    if _has_failed.acquire(blocking=False) and multiprocessing.parent_process():
+    if not _has_failed.acquire(blocking=False):
+        return
+    if is_unheeded():
         # Such a child ends by `os._exit` as soon as its threads have, with a status that is settled already.
         for thread in _other_threads():
             thread.join()
         sys.stdout.flush()
         sys.stderr.flush()
         os._exit(1)
-    if is_in_handler():
-        _set_status()
-
-
-@atexit.register
-def _set_status() -> None:
-    if _has_failed.locked():
-        sys.stderr = _Unflushable(sys.stderr)
+    # Python has settled its status too. C's handlers run after all of Python's cleanup, and this one replaces the status.
+    libc = ctypes.CDLL(None)
+    libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(_FAILURE), None)

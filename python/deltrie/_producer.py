@@ -54,7 +54,7 @@ class Producer:
         self._unanswered_bytes = 0
         self._is_closed = self._has_stream_ended = False
         self._error: Exception | None = None
-        self._has_raised = self._is_guarded = False
+        self._has_raised = self._is_guarded = self._is_in_block = False
         self._last_sent = self.saved
         self._sender = threading.Thread(target=self._run, name=f"deltrie producer {name}", daemon=True)
         self._sender.start()
@@ -64,6 +64,8 @@ class Producer:
 
         `rows` are a list of dicts, or anything that `pyarrow.table` takes: an Arrow table or batch, a data frame, or a
         dict of columns. A column `_diff` gives signed counts. They are copied.
+
+        In a child of `multiprocessing`, outside a `with` block, it waits until the batch is saved.
         """
         batch = as_batch(rows)
         with self._changed:
@@ -75,7 +77,9 @@ class Producer:
             self._unanswered_bytes += batch.nbytes
             self._changed.notify_all()
             number = self.saved + len(self._unanswered)
-            if _exit.is_in_handler():
+            if _exit.is_unheeded() and not self._is_in_block:
+                self.flush()
+            elif _exit.is_in_handler():
                 self._guard_exit()
             elif not self._is_guarded:
                 self._is_guarded = True
@@ -100,6 +104,7 @@ class Producer:
         self._sender.join()
 
     def __enter__(self) -> Self:
+        self._is_in_block = True
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:

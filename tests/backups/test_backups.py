@@ -131,6 +131,8 @@ def test_a_second_backup_sends_little_and_either_can_be_restored(start_cluster, 
     assert holds(new, second)
     assert "not from this backup" in refusal("restore", "s3://bucket/of mine", new, "--time", time, env=s3.environment)
     new.sql("DROP TABLE notes")
+    # The second batch's producer began after the first backup.
+    new.sql(refusal("restore", "s3://bucket/of mine", new, "--time", time, env=s3.environment).split("First run ")[1])
     run("restore", "s3://bucket/of mine", new, "--time", time, env=s3.environment)
     assert holds(new, first)
     assert SECRET_KEY not in old.log()

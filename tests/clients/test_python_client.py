@@ -160,6 +160,33 @@ atexit.register(print, 'cleaned up')
     assert "cleaned up" in done.stdout and (tmp_path / "log").read_text() == "unflushed"
 
 
+def test_a_program_fails_though_a_later_exit_handler_replaces_its_streams(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import atexit, importlib, sys
+# Handlers run in the opposite order, so this one runs as if it had been registered before the import.
+atexit._clear()
+atexit.register(setattr, sys, 'stderr', sys.stderr)
+importlib.reload(deltrie._exit)
+deltrie.connect('{cluster[0].address}').producer('t', name='replaced').send([dict(id='four')])""")
+    assert done.returncode > 0 and "INVALID_ARGUMENT" in done.stderr
+
+
+@pytest.mark.parametrize("pool", ["context.Pool(1)", "concurrent.futures.ProcessPoolExecutor(1, context)"])
+def test_a_pool_of_processes_loses_no_batch_in_silence(cluster, pool):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    done = run_python(f"""
+import concurrent.futures, multiprocessing
+def write(id):
+    deltrie.connect('{cluster[0].address}').producer('t', name=f'in a pool {{id}}').send([dict(id=id)])
+context = multiprocessing.get_context('fork')
+for id in (4, 'four'):
+    with {pool} as pool:
+        list(pool.map(write, [id]))""")
+    assert done.returncode > 0 and "INVALID_ARGUMENT" in done.stderr
+    assert cluster[0].sql("TABLE t") == [(4,)]
+
+
 def test_a_batch_that_is_sent_by_an_exit_handler_is_saved(cluster):
     cluster[0].sql("CREATE TABLE t (id BIGINT)")
     done = run_python(f"""

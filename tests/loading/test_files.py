@@ -271,10 +271,10 @@ def test_each_partition_of_a_folder_is_loaded_once_with_its_values(t):
     assert "_delta_log" in t.refusal(stock)
 
 
-def test_two_files_that_are_alike_are_both_loaded_and_one_that_is_named_twice_is_not(t):
+def test_two_files_that_are_alike_are_both_loaded_under_a_label_and_one_that_is_named_twice_is_not(t):
     t.create("n INT")
     east, west = (t.file(f"{shop}/t.csv", "n\n1\n") for shop in ["east", "west"])
-    t.load(east, west, east)
+    t.load(east, west, east, "--label", "shops")
     t.load(west, east)
     assert t.rows() == [(1,), (1,)]
 

@@ -126,9 +126,9 @@ def test_a_killed_load_goes_on_after_a_truncation_that_came_before_it_or_was_rol
     (tmp_path / "b.csv").write_text("n\n" + "1\n" * 5_000_000)
     kill_and_alter(db, words, "ADD m INT")
     db.execute("BEGIN; TRUNCATE t; ROLLBACK")
-    db.execute("BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DELETE FROM t WHERE n = 2; COMMIT")
+    db.execute("BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; INSERT INTO t VALUES (2); COMMIT")
     deltrie(*words).check_returncode()
-    assert db.execute("SELECT n, count(*) FROM t GROUP BY n").fetchall() == [(1, 5_000_000)]
+    assert db.execute("SELECT n, count(*) FROM t GROUP BY n ORDER BY n").fetchall() == [(1, 5_000_000), (2, 2)]
 
 
 def test_a_killed_load_does_not_go_on_if_its_table_was_emptied_while_it_ran(cluster, db, tmp_path):

@@ -202,8 +202,8 @@ def test_a_dump_that_is_unfinished_or_of_another_format_or_in_the_way_touches_no
     assert "not empty" in refusal(node, "dump", dump)
     node.sql("DROP TABLE a; DROP TABLE b; CREATE TABLE b (n TEXT)")
     assert 'another "b"' in refusal(node, "load", dump)
-    (dump / "dump.json").write_text('{"format": 4}')
-    assert "has format 4, and this version reads 1 to 3" in refusal(node, "load", dump)
+    (dump / "dump.json").write_text('{"format": 5}')
+    assert "has format 5, and this version reads 1 to 4" in refusal(node, "load", dump)
     (dump / "dump.json").unlink()
     assert "not a whole dump" in refusal(node, "load", dump)
     assert node.sql("SELECT name FROM pg_definitions") == [("b",)]

@@ -68,13 +68,13 @@ def test_a_label_takes_the_place_of_a_name(db, load, tmp_path):
     load(write(tmp_path / "a.csv", "n", 1), "--label", "monday")
     assert "Added nothing" in load(write(tmp_path / "b.csv", "n", 1), "--label", "monday")
     assert "the label monday was used" in load(write(tmp_path / "c.csv", "n", 2), "--label", "monday", status=1)
-    load(write(tmp_path / "d.csv", "n", 1))
-    assert numbers(db) == [1, 1]
+    assert "the same bytes were loaded" in load(write(tmp_path / "d.csv", "n", 1), status=1)
+    assert numbers(db) == [1]
 
 
 def test_another_file_with_the_same_rows_is_loaded(db, load, tmp_path):
     db.execute("CREATE TABLE t (n INT)")
-    for path in (write(tmp_path / "a.csv", "n", 1), write(tmp_path / "b.csv", "n", 1), write(tmp_path / "a.jsonl", '{"n": 1}')):
+    for path in (write(tmp_path / "a.csv", "n", 1), write(tmp_path / "b.csv", "n", "01"), write(tmp_path / "a.jsonl", '{"n": 1}')):
         load(path)
     assert numbers(db) == [1, 1, 1]
 
@@ -82,7 +82,7 @@ def test_another_file_with_the_same_rows_is_loaded(db, load, tmp_path):
 @pytest.mark.parametrize("label", [[], ["--label", "all"]])
 def test_a_folder_of_namesakes_is_loaded_once_as_it_grows_and_moves(db, load, tmp_path, label):
     db.execute("CREATE TABLE t (n INT)")
-    for month, n in [("may", 1), ("june", 2), ("april", 1), ("july", 3)]:
+    for month, n in [("may", 1), ("june", 2), ("april", "01"), ("july", 3)]:
         (tmp_path / "in" / month).mkdir(parents=True)
         write(tmp_path / "in" / month / "part-0.csv", "n", n)
         load(tmp_path / "in", *label)

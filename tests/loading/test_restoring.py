@@ -18,6 +18,8 @@ from harness import BINARY, Producer, deltrie, expect_status, read
 FORMATS = ["csv", "jsonl", "parquet"]
 PIECES = ["a", "B", " ", '"', '""', "'", "''", "\\", ",", "\n", "\r", "\t", ".", "\\.", "/", "é", "😀", "\ufeff", "null"]
 PIECES += ["arrow:", ";", "--", "$1", "{}", "x" * 300]
+# A dump of this time is later than the batches that other tests have sent to the shared cluster.
+LATE = 2**42
 GIVE_UP = 'DROP PRODUCER "deltrie load: restore"'
 
 
@@ -413,7 +415,7 @@ def test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batche
     node = cluster[0]
 
     def load(command, producers):
-        manifest = {"format": 1, "time": 1, "relations": [], "producers": producers}
+        manifest = {"format": 1, "time": LATE, "relations": [], "producers": producers}
         (tmp_path / "dump.json").write_text(json.dumps(manifest))
         return command(node, "load", tmp_path)
 
@@ -433,7 +435,7 @@ def test_a_restore_that_is_refused_or_replaced_leaves_no_producer_to_skip_batche
 def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(cluster, tmp_path, is_given_up):
     node, name = cluster[0], f"half way {is_given_up}"
     table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n BIGINT)", "files": ["t.csv"]}
-    manifest = {"format": 1, "time": 1, "relations": [table], "producers": {name: 2}}
+    manifest = {"format": 1, "time": LATE, "relations": [table], "producers": {name: 2}}
     (tmp_path / "dump.json").write_text(json.dumps(manifest))
     (tmp_path / "t.csv").write_text("n\nunreadable\n")
     assert "cannot restore t" in refusal(node, "load", tmp_path)
@@ -465,7 +467,7 @@ def write_dump(dir, producers, **files):
         (dir / f"{name}.csv").write_text("".join(f"{line}\n" for line in ["n", *lines]))
         sql = f"CREATE TABLE {name} (n BIGINT)"
         tables.append({"name": name, "is_table": True, "sql": sql, "files": [f"{name}.csv"]})
-    (dir / "dump.json").write_text(json.dumps({"format": 1, "time": 1, "relations": tables, "producers": producers}))
+    (dir / "dump.json").write_text(json.dumps({"format": 1, "time": LATE, "relations": tables, "producers": producers}))
 
 
 @pytest.mark.parametrize("clear", ["DROP TABLE t", "TRUNCATE t"])

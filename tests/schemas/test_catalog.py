@@ -108,7 +108,8 @@ def test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped(start_c
         cluster[2].sql("SELECT * FROM endless")
 
     dump = tmp_path / "dump"
-    assert deltrie("dump", dump, "--at", cluster[2].address).returncode == 0
+    saved = deltrie("dump", dump, "--at", cluster[2].address)
+    assert saved.returncode == 1 and "set aside, with its grants and sinks: endless" in saved.stderr, saved.stderr
     assert "JOIN t b" in json.loads((dump / "dump.json").read_text())["relations"][-1]["sql"]
 
     cluster[2].sql("INSERT INTO t VALUES (0); DROP MATERIALIZED VIEW endless")
@@ -117,7 +118,7 @@ def test_a_view_that_nodes_keep_dying_in_is_set_aside_and_can_be_dropped(start_c
 
     cluster[2].sql("DROP TABLE t CASCADE")
     restored = deltrie("load", dump, "--at", cluster[2].address)
-    assert restored.returncode == 0 and "endless was set aside" in restored.stderr, restored.stderr
+    assert restored.returncode == 1 and "endless was set aside" in restored.stderr, restored.stderr
     assert cluster[2].sql("SELECT name FROM pg_definitions ORDER BY oid") == [("t",), ("innocent",)]
 
 

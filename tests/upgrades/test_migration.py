@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from harness import deltrie
+from harness.commands import drop_producers
 from samples import ARCHIVES, answers, lost_commit, unpack
 from samples.first_cluster import FILE, QUERIES, clerks_producer, events
 
@@ -81,6 +82,7 @@ def test_what_is_damaged_in_one_folder_comes_from_another_and_an_evicted_node_is
     for path in [*folders[0].glob("tables/*"), folders[0] / "coordinator/log", folders[0] / "identity"]:
         damage(path)
     migrate(*folders[:-1])
+    drop_producers(cluster[0])
     restore(tmp_path, cluster[0])
 
 
@@ -88,6 +90,7 @@ def test_a_members_folder_is_left_out_only_if_the_loss_is_accepted(folders, migr
     others = folders[:0:-1]
     migrate(*others, refusal="the folders of these nodes are missing: 127.0.0.1:")
     migrate(*others, "--accept-loss")
+    drop_producers(cluster[0])
     restore(tmp_path, cluster[0])
 
 
@@ -134,5 +137,6 @@ def test_writes_that_a_lone_consensus_log_lacks_are_left_to_the_user(migrate, cl
     folder, _ = unpack(lost_commit.ARCHIVE, tmp_path / "old")
     migrate(folder, refusal="--keep-last-writes")
     migrate(folder, flag)
+    drop_producers(cluster[0])
     deltrie("restore", tmp_path / "backup", "--at", cluster[0].address).check_returncode()
     assert cluster[0].sql("SELECT * FROM scans") == rows

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import Producer, deltrie, eventually
+from harness.commands import drop_producers
 from harness.users import has_salted_password
 from samples import ARCHIVES, BACKUPS, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
 from samples import answers, behaviour, events, format_of, loader, lone_node, objects_behave, unpack
@@ -30,6 +31,11 @@ def expected(cluster):
     rows = contents(cluster[0])
     cluster[0].sql("DROP TABLE kinds, latest CASCADE")
     return rows
+
+
+@pytest.fixture(autouse=True)
+def no_producers(cluster):
+    drop_producers(cluster[0])
 
 
 @pytest.fixture

@@ -1,9 +1,17 @@
 """What was loaded and produced before there were labels and wide hashes is not doubled."""
 
+import json
+
 import pyarrow as pa
+import pytest
 from harness import Producer, deltrie, expect_status
 from samples import unpack
 from samples.unlabelled import ARCHIVE, BATCHES, FILES, load, running
+
+# From dumps of 7f0a0307: the marks of monday.csv with the row 1, and of export.csv with 1, 2 and 3 under --label january.
+MONDAY = ["725b00c093b2a082", "done b7d304dfe457ecf76034849fe4dc1862", "file b7d304dfe457ecf76034849fe4dc1862"]
+JANUARY = ["6353f645306ad3cb", "done abba91588c0414d8c0e11ecdad238c73", "file abba91588c0414d8c0e11ecdad238c73"]
+JANUARY += ["start b907174005334354cf3e7d4d97627c3a 0"]
 
 
 def counts(node):
@@ -33,6 +41,7 @@ def check_loads(node, folder):
     changed = [("whole.csv", [1, 2, 7]), ("whole.csv", [2, 1]), ("malformed.csv", [7, *[6] * 40_000])]
     for name, lines in [*changed, ("labelled.csv", FILES["labelled.csv"]), ("new.csv", [8])]:
         assert "--label" in load(node, folder, name, lines).stderr
+    assert "has used its label" in load(node, folder, "labelled.csv", [7, 3], "--label", "old").stderr
     for name, *options in [["whole.csv"], ["shop=1/part.csv"], ["labelled.csv", "--label", "old"]]:
         assert "Added nothing" in load(node, folder, name, FILES[name], *options).stdout
     assert "was used for other bytes" in load(node, folder, "whole.csv", [2, 1]).stderr
@@ -61,3 +70,29 @@ def test_earlier_batches_and_loads_are_known_in_their_cluster_and_after_a_restor
     for name in ("interrupted.csv", "malformed.csv"):
         assert "--label" in load(cluster[0], tmp_path, name, FILES[name][:-1] + [-5]).stderr
     assert counts(cluster[0]) == before
+
+
+def restore_marks(node, folder, rows, marks):
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n INT)", "edition": 2, "files": ["t.csv"], "loaded": marks}
+    folder.mkdir()
+    (folder / "t.csv").write_text("".join(f"{line}\n" for line in ["n", *rows]))
+    (folder / "dump.json").write_text(json.dumps({"format": 3, "time": 1, "relations": [table]}))
+    deltrie("load", folder, "--at", node.address).check_returncode()
+
+
+def test_a_folder_can_grow_after_its_files_were_restored_from_a_release_without_labels(cluster, tmp_path):
+    restore_marks(cluster[0], tmp_path / "dump", [1], MONDAY)
+    (days := tmp_path / "days").mkdir()
+    for name, n in [("monday.csv", 1), ("friday.csv", 2), ("copy.csv", 1)]:
+        (days / name).write_text(f"n\n{n}\n")
+        done = deltrie("load", days, "--table", "t", "--at", cluster[0].address)
+        assert done.returncode == (name == "copy.csv"), done.stderr
+    assert counts(cluster[0]) == {1: 1, 2: 1}
+
+
+@pytest.mark.parametrize(("name", "lines"), [("export.csv", [3, 2, 1]), ("renamed.csv", [1, 2, 3])])
+def test_a_label_that_a_release_without_labels_has_used_stays_used(cluster, tmp_path, name, lines):
+    restore_marks(cluster[0], tmp_path / "dump", [1, 2, 3], JANUARY)
+    assert "has used its label" in load(cluster[0], tmp_path, name, lines, "--label", "january").stderr
+    load(cluster[0], tmp_path, name, lines, "--label", "february").check_returncode()
+    assert counts(cluster[0]) == {1: 2, 2: 2, 3: 2}

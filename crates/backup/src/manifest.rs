@@ -108,7 +108,8 @@ impl Piece {
 }
 
 impl Manifest {
-    pub const FORMAT: u32 = 1;
+    /// Format 1 differs only in that the commands which read no later one know no watermarks.
+    pub const FORMAT: u32 = 2;
 
     /// Completes the backup.
     pub async fn store(&self, location: &Location) -> Result<()> {
@@ -153,7 +154,7 @@ impl Manifest {
         }
         let Head { format } = serde_json::from_slice(bytes)?;
         ensure!(
-            format == Self::FORMAT,
+            (1..=Self::FORMAT).contains(&format),
             "it has format {format}; restore it with the release that wrote it, or a later one"
         );
         Ok(serde_json::from_slice(bytes)?)

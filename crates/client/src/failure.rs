@@ -48,7 +48,7 @@ impl From<Status> for Failure {
                 Self::Refused(message)
             }
             Code::Aborted if message.starts_with("ABORTED") => Self::Fatal(Superseded(message).into()),
-            Code::FailedPrecondition => Self::Fatal(OutOfSequence(message).into()),
+            Code::FailedPrecondition | Code::AlreadyExists => Self::Fatal(OutOfSequence(message).into()),
             Code::OutOfRange => Self::Expired(message),
             Code::Unavailable | Code::Aborted | Code::Cancelled | Code::Unknown | Code::Internal => {
                 Self::Broken(message)

@@ -16,7 +16,7 @@ pub use producer::{Acknowledgements, Producer};
 pub use session::Session;
 pub use subscriber::{Changes, subscribe};
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,7 @@ pub struct Cluster {
     nodes: Arc<[(String, u16)]>,
     login: Option<Arc<Login>>,
     evictions: Arc<Evictions>,
+    on_refusal: fn(&str),
 }
 
 impl Cluster {
@@ -69,14 +70,24 @@ impl Cluster {
         };
         let nodes =
             addresses.iter().map(|address| node(address).with_context(|| format!("{address} is not HOST:PORT")));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, login: login.map(Arc::new), evictions: Arc::default() })
+        Ok(Self {
+            nodes: nodes.collect::<Result<_>>()?,
+            login: login.map(Arc::new),
+            evictions: Arc::default(),
+            on_refusal: |_| (),
+        })
+    }
+
+    /// Has `on_refusal` told why an action is still being refused, once for each reason.
+    pub fn reporting(self, on_refusal: fn(&str)) -> Self {
+        Self { on_refusal, ..self }
     }
 
     /// The same cluster, with the node at `position` first.
     pub fn starting_at(&self, position: usize) -> Self {
         let mut nodes = self.nodes.to_vec();
         nodes.rotate_left(position % self.nodes.len());
-        Self { nodes: nodes.into(), login: self.login.clone(), evictions: Arc::default() }
+        Self { nodes: nodes.into(), evictions: Arc::default(), ..self.clone() }
     }
 
     /// Client number `client` starts at its own node, so that clients are spread evenly.
@@ -200,6 +211,15 @@ impl Client {
     /// If they are to be saved `with_tables`, it fails while one of those is behind the rest of its source.
     pub async fn dump_producers(&mut self, time: u64, with_tables: bool) -> Result<BTreeMap<String, u64>> {
         let body = json!({"as_of": time, "with_tables": with_tables, "version": repr::Version::NEWEST});
+        self.list_producers(body).await
+    }
+
+    /// The last number at `time` of each user's producer that has saved a batch after `earlier`.
+    pub async fn producers_after(&mut self, earlier: u64, time: u64) -> Result<BTreeMap<String, u64>> {
+        self.list_producers(json!({"as_of": time, "after": earlier, "version": repr::Version::NEWEST})).await
+    }
+
+    async fn list_producers(&mut self, body: Value) -> Result<BTreeMap<String, u64>> {
         let answers = self.act_anywhere("dump producers", body).await?;
         answers.into_iter().map(|answer| Ok(serde_json::from_value::<(String, u64)>(answer)?)).collect()
     }
@@ -218,9 +238,17 @@ impl Client {
 
     /// Tries each node in turn, so the action must be one that can be taken twice.
     pub async fn act_anywhere(&mut self, action: &str, body: Value) -> Result<Vec<Value>> {
-        let started = Instant::now();
+        let (started, mut reported) = (Instant::now(), BTreeSet::new());
         loop {
-            match unless(self.until_evicted(Instant::now()), self.act(action, body.to_string())).await {
+            let outcome = unless(self.until_evicted(Instant::now()), self.act(action, body.to_string())).await;
+            // A failure is mostly handled sooner.
+            if let Err(Failure::Refused(why) | Failure::Broken(why)) = &outcome
+                && started.elapsed() > DEAD_AFTER
+                && reported.insert(why.clone())
+            {
+                (self.cluster.on_refusal)(why);
+            }
+            match outcome {
                 Err(Failure::Refused(_) | Failure::Broken(_)) if started.elapsed() < TIME_LIMIT => self.move_on().await,
                 outcome => return Ok(outcome?),
             }

@@ -56,8 +56,9 @@ impl Login {
         self.secure(socket, host).await
     }
 
-    /// Starts TLS with a node whose certificate has `name`.
+    /// Starts TLS with a node whose certificate has `name`. An IPv6 address may have its brackets.
     pub async fn secure(&self, socket: TcpStream, name: &str) -> Result<TlsStream<TcpStream>> {
+        let name = name.trim_matches(['[', ']']);
         Ok(self.connector.connect(name.to_owned().try_into()?, socket).await?)
     }
 

@@ -192,6 +192,17 @@ impl Service {
                 backups::restore_users(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
+        if request.get_ref().r#type == "revoke for restore" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            let names = from_json("the action's body", &request.get_ref().body).map_err(status)?;
+            self.frontend.revoke_for_restore(&caller, names).await.map_err(status)?;
+            return answers(stream::empty());
+        }
+        if request.get_ref().r#type == "sequence epochs" {
+            let caller = self.caller(request.extensions(), Rights::Read)?;
+            let epochs = self.frontend.sequence_epochs(&caller).await.map_err(status)?;
+            return answers(stream::iter([Ok(arrow_flight::Result::new(json!(epochs).to_string()))]));
+        }
         if request.get_ref().r#type == "event times" {
             let caller = self.caller(request.extensions(), Rights::Read)?;
             let time = from_json("the action's body", &request.get_ref().body).map_err(status)?;
@@ -252,6 +263,9 @@ impl Service {
             let _turn = self.numbers_turn.lock().await;
             return numbers::restore(&self.frontend, caller, &action.body, has_rows).await;
         }
+        if action.r#type == "retractions" {
+            return numbers::retractions(&self.frontend, &action.body).await;
+        }
         if action.r#type != "producer" {
             return Err(invalid(format!(
                 "there is no action \"{}\"; there are \"producer\" and \"evicted\"",
@@ -296,6 +310,7 @@ fn status(error: Error) -> Status {
         }
         node::SUPERSEDED => (Code::Aborted, "ABORTED"),
         node::OUT_OF_SEQUENCE => (Code::FailedPrecondition, "FAILED_PRECONDITION"),
+        node::NUMBER_USED => (Code::AlreadyExists, "ALREADY_EXISTS"),
         node::OUT_OF_RANGE => (Code::OutOfRange, "OUT_OF_RANGE"),
         NOT_AUTHENTICATED => (Code::Unauthenticated, "UNAUTHENTICATED"),
         SqlState::INSUFFICIENT_PRIVILEGE => (Code::PermissionDenied, "PERMISSION_DENIED"),

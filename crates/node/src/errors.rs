@@ -14,6 +14,8 @@ pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;
 pub const SUPERSEDED: SqlState = SqlState::new(b"57P01");
 /// A gap in a producer's numbers, a number too old to check, or a used number with other content.
 pub const OUT_OF_SEQUENCE: SqlState = SqlState::new(b"55000");
+/// A used number, with content that may be the same, but can't be compared since its table was altered.
+pub const NUMBER_USED: SqlState = SqlState::new(b"55D01");
 /// A statement's write took no effect, and must lock all that it writes before it is tried again.
 pub const NEEDS_LOCK: SqlState = SqlState::new(b"55P03");
 /// A lock was refused, since waiting for it would never end.

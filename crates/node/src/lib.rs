@@ -44,7 +44,7 @@ pub use dataflow::panic_is_contained;
 pub use deadline::{
     delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
 };
-pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
+pub use errors::{DEADLOCK, NEEDS_LOCK, NUMBER_USED, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Build, Tls, Upgrade, sockets};
 pub use history::waits::{Awaited, Wait};
 pub use history::{Event, Sample, Severity};

@@ -6,7 +6,7 @@
 
 mod connectors;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use backup::{Manifest, Proof, Report, Request, Unproved};
@@ -48,8 +48,8 @@ impl Saver {
     pub fn require_current(&self) -> Result<()> {
         match self.version >= Some(Version::OLDEST) {
             true => Ok(()),
-            false => Err(Error::unsupported("a backup or a dump with the command of an earlier release")
-                .with_hint("It would be incomplete. Use the nodes' own release.")),
+            false => Err(Error::unsupported("a backup, a dump or a load with the command of an earlier release")
+                .with_hint("Use the nodes' own release.")),
         }
     }
 }
@@ -121,6 +121,29 @@ impl Frontend {
         ];
         let lacks = lacks.iter().filter(|(has_any, _)| *has_any).map(|(_, what)| what.to_string()).collect();
         Ok(Proof { version: catalog.version(), unproved: unproved(catalog).await?, lacks })
+    }
+
+    /// Takes away every user's privileges on the relations with these `names`, which are to have just those of a backup.
+    pub async fn revoke_for_restore(&self, caller: &Caller, names: Vec<String>) -> Result<()> {
+        let revoke = |catalog: &Catalog| {
+            self.access.require(caller, Rights::Administer)?;
+            let lineages = BTreeSet::from_iter(names.iter().filter_map(|name| lineage_of(catalog, name)));
+            let mut changed = None;
+            for user in catalog.users().filter(|user| user.privileges.keys().any(|id| lineages.contains(id))) {
+                let mut user = user.clone();
+                user.privileges.retain(|id, _| !lineages.contains(id));
+                changed = Some(changed.as_ref().unwrap_or(catalog).with_user(user));
+            }
+            Ok(Altered { catalog: changed, created: None, notices: Vec::new() })
+        };
+        self.node.alter(revoke).await.map(drop)
+    }
+
+    /// For each sequence by its oid, a number that rises whenever a user sets or alters it.
+    pub async fn sequence_epochs(&self, caller: &Caller) -> Result<BTreeMap<i32, u64>> {
+        self.access.require(caller, Rights::Read)?;
+        let catalog = self.node.catalog().await?;
+        Ok(catalog.objects().filter_map(|it| Some((introspection::oid_of(it.id), it.sequence()?.epoch))).collect())
     }
 
     /// Adds the users and the grants that the cluster lacks, all at once. A user who exists keeps their password. Names the

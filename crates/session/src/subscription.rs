@@ -3,6 +3,7 @@
 //! A client resumes with a query's text and a token, so those two must say which rows it has:
 //!
 //! - A token is good only in the cluster that gave it. A bare time names none, so its client must vouch for it.
+//! - A query's token is good only if that query has left out no negative count.
 //! - The text is bound with the names that it first had, or for a bare time with those of that time.
 //! - A subscription ends just before a time at which its text would mean other rows, as after a swap by renames.
 //! - It goes on where `*` would only take in more columns. The catalog notes that, and from then on such a text can be
@@ -86,7 +87,7 @@ struct Following {
 impl Frontend {
     /// That of rows which are read here with the names of `names_at`.
     pub fn origin(&self, names_at: Time) -> ReadOrigin {
-        ReadOrigin { cluster: self.node.network().cluster().map_or(0, |id| id.0), names_at }
+        ReadOrigin { cluster: self.node.network().cluster().map_or(0, |id| id.0), names_at, is_query: false }
     }
 }
 
@@ -98,6 +99,7 @@ impl Request {
             request.refuse_bare_time()?;
             let mut attempts = 1;
             let (mut following, mut changes) = request.begin(&rights, &mut attempts).await?;
+            following.check_query_was_whole().await.map_err(|error| following.marked(error))?;
             let schema = following.meaning.scan.schema();
             let origin = request.frontend.origin(following.names_at);
             let changes = async_stream::try_stream! {
@@ -200,7 +202,7 @@ impl Request {
     }
 
     fn resumed(&self, catalog: &Arc<Catalog>, after: Time) -> Result<(Meaning, Time)> {
-        if self.origin.is_some_and(|origin| origin != self.frontend.origin(origin.names_at)) {
+        if self.origin.is_some_and(|origin| origin.cluster != self.frontend.origin(after).cluster) {
             return Err(start_over("this subscription began in another cluster".to_owned()));
         }
         let names_at = self.origin.map_or(after, |origin| origin.names_at);
@@ -235,6 +237,19 @@ impl Request {
 }
 
 impl Following {
+    /// A query leaves out negative counts, so its client would take the insertion that cancels one for a row.
+    async fn check_query_was_whole(&self) -> Result<()> {
+        let (Request { frontend, start, origin, .. }, scan) = (&*self.request, &self.meaning.scan);
+        if let Start::After(time) = *start
+            && origin.is_some_and(|origin| origin.is_query)
+            && scan.may_be_negative(&frontend.node.known_catalog())
+            && scan.has_negative_rows(&*frontend.node.read(Some(time)).await?).await?
+        {
+            return Err(start_over(format!("at time {time} some rows had negative counts, which a query leaves out")));
+        }
+        Ok(())
+    }
+
     /// What the node has given, if the client is to have it.
     async fn pass(&mut self, next: Result<Option<Change>>) -> Result<Change> {
         let stopping = || Error::new(node::UNAVAILABLE, "the node is stopping");

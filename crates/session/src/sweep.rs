@@ -91,7 +91,7 @@ impl Sweep {
         let columns = [&part.columns()[..part.num_columns() - 1], &[Arc::new(diffs)]].concat();
         let signed = filter_record_batch(&RecordBatch::try_new(table.signed_schema(), columns)?, &is_needed)?;
         if signed.num_rows() > 0 {
-            self.node.write(vec![(table, signed)], lock.as_ref(), Arc::new(|_| Ok(()))).await?;
+            self.node.expire(table, signed, lock.as_ref()).await?;
         }
         drop(lock);
         // These retractions need not be remembered.

@@ -118,6 +118,8 @@ pub struct Catalog {
     users: BTreeMap<Arc<str>, Arc<User>>,
     has_dropped_a_user: bool,
     parity: Option<repr::Parity>,
+    /// The lineages of the tables whose retractions are counted, for the sake of loads.
+    loaded: Arc<BTreeSet<RelationId>>,
     connectors: BTreeMap<u64, Arc<Connector>>,
     secrets: BTreeMap<Arc<str>, Arc<sealing::Secret>>,
     keys: Arc<SealingKeys>,
@@ -165,6 +167,7 @@ impl Catalog {
             users: BTreeMap::new(),
             has_dropped_a_user: false,
             parity: None,
+            loaded: Arc::default(),
             connectors: BTreeMap::new(),
             secrets: BTreeMap::new(),
             keys: Arc::default(),
@@ -402,7 +405,7 @@ impl Catalog {
             Some(Form::Index(index)) => index.warnings(&definition.name.name),
             _ => Vec::new(),
         };
-        if !matches!(form, Form::Index(_)) {
+        if !matches!(form, Form::Index(_)) && !statement.is_ungranted {
             catalog.grant_by_default(definition.id, &definition.name.schema);
         }
         let id = definition.id;

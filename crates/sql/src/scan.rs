@@ -135,9 +135,9 @@ impl Scan {
     }
 
     /// Those of its rows whose count is negative.
-    pub(crate) fn only_negative(self) -> Result<Self> {
-        let filter = build::and([self.count_is_negative(), self.request.filter]);
-        Self::compile(Request { filter, ..self.request }, self.relation, self.through)
+    pub(crate) fn only_negative(&self) -> Result<Self> {
+        let filter = build::and([self.count_is_negative(), self.request.filter.clone()]);
+        Self::compile(Request { filter, ..self.request.clone() }, self.relation.clone(), self.through.clone())
     }
 
     fn compare_count(&self, operator: Operator) -> Scalar {

@@ -258,6 +258,12 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
             producer::parse(rest).map(Statement::DropProducer)
         }
+        [first, second, ..] if is_word(first, "ungranted") && is_word(second, "edition") => {
+            parse_one(text, &tokens[1..]).map(|statement| match statement {
+                Statement::Alter(create) => Statement::Alter(Alter { is_ungranted: true, ..create }),
+                other => other,
+            })
+        }
         [first, number, second, ..] if is_word(first, "edition") && is_word(second, "create") => {
             let edition = Edition::numbered(&number.token.to_string())?;
             match parse_one(text, &tokens[2..])? {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::{Client, Cluster, Session};
@@ -33,6 +33,8 @@ const MAX_REPEATS: i64 = 1_000;
 const MAX_STEM_CHARACTERS: usize = 64;
 /// Each takes a connection, a file and its buffers.
 const MAX_TABLES_AT_ONCE: usize = 16;
+/// So often a dump takes another time, if a sequence is set just then.
+const MAX_HOLDS: usize = 20;
 const HOLD_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -111,6 +113,22 @@ async fn hold_time(client: &Client) -> Result<(Session, u64)> {
     Ok((holder, time.concat().concat().parse().context("the cluster gave no time")?))
 }
 
+/// The same, and definitions in which sequences have passed all the values that the rows have, and enums have all their labels.
+async fn hold_time_with_objects(client: &mut Client) -> Result<(Session, u64, Vec<Definition>)> {
+    // The cluster may be of a release that does not say.
+    let epochs = async |client: &mut Client| client.act_anywhere("sequence epochs", ().into()).await.ok();
+    for _ in 0..MAX_HOLDS {
+        let first = epochs(client).await;
+        let (holder, time) = hold_time(client).await?;
+        let definitions = definitions(client).await?;
+        // Otherwise one may have been set back since that time.
+        if epochs(client).await == first {
+            return Ok((holder, time, definitions));
+        }
+    }
+    bail!("sequences were set or altered all the while; start again")
+}
+
 async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressBar) -> Result<u64> {
     let names_a_file = dir.is_file() || !dir.is_dir() && Format::of(dir).is_ok();
     ensure!(!names_a_file, "a dump is a folder. To write one table to {}, give --table", dir.display());
@@ -123,7 +141,7 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     require_none_under_way(&mut client).await?;
     let before = definitions(&mut client).await?;
     let proof = prove(&mut client).await;
-    let (holder, time) = hold_time(&client).await?;
+    let (holder, time, objects) = hold_time_with_objects(&mut client).await?;
     // The cluster may be of a release that has none.
     let may_have_one = |it: &&Definition| it.is_table && it.sql.to_ascii_lowercase().contains("watermark");
     let event_times =
@@ -167,9 +185,8 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
-    // By now, sequences have passed all the values that the rows have, and enums have all their labels.
     for object in relations.iter_mut().filter(|it| matches!(it.noun.as_deref(), Some("sequence" | "type"))) {
-        let later = after.iter().find(|it| it.oid == object.oid && it.name == object.name);
+        let later = objects.iter().find(|it| it.oid == object.oid && it.name == object.name);
         object.sql =
             later.with_context(|| format!("{} was changed during the dump; start again", object.name))?.sql.clone();
     }

@@ -27,9 +27,10 @@ impl Register {
         Ok(register)
     }
 
+    /// If another has written since this was read, it gets the value of that one.
     pub async fn write(&mut self, client: &mut Client, value: u64) -> Result<()> {
-        client.restore_producers(&[(self.mark(self.marks).as_str(), value)].into(), true).await?;
-        (self.marks, self.value) = (self.marks + 1, Some(value));
+        let numbers = client.restore_producers(&[(self.mark(self.marks).as_str(), value)].into(), true).await?;
+        (self.marks, self.value) = (self.marks + 1, numbers.into_values().next().map(|(number, _)| number));
         Ok(())
     }
 

@@ -5,15 +5,17 @@
 //! taken only where it can double nothing: beside all the label's other files, or in an empty table.
 //!
 //! A file also counts under its own name, and a link under its target's, whatever label its rows are sent by.
+//! Bytes that the table [has already](contents) are refused under any other name, unless the user gives a label.
 //!
 //! All this is kept in *marks*: producers whose numbers are set once.
 
+pub mod contents;
 pub mod earlier;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
@@ -21,7 +23,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cuts::Cuts;
 use super::digest::checksum;
-use super::folders::Input;
+use super::folders::{Input, Partition};
 use super::options::Options;
 use super::read::{self, Parts};
 use super::restore::set_numbers;
@@ -40,16 +42,24 @@ pub struct File {
     load: Load,
     /// What it would be by its name and its target's, where those are not its label.
     aliases: Vec<Load>,
+    /// Those that are only looked up: what it was while links hid their targets' partitions, and for a namesake with the same
+    /// bytes, what it is by the label that its refusal advises.
+    former: Vec<Load>,
     is_labelled: bool,
     /// From before its checksum was taken.
-    stamp: (u64, SystemTime),
+    stamp: Stamp,
 }
+
+/// A file's length, and the time of its last change of any kind. Unlike that of its modification, no program can set it back.
+type Stamp = (u64, i64, i64);
 
 /// A file under one label.
 struct Load {
     label: String,
     /// A hash of the label, the file's checksum and all else that decides its rows.
     id: u128,
+    /// Whether an earlier file of the run has all that too.
+    is_twin: bool,
 }
 
 impl Load {
@@ -66,31 +76,39 @@ pub struct Rewritten;
 /// Reads each file once. Two files of one run are two loads, however alike they are.
 pub fn files(inputs: Vec<Input>, label: Option<&str>, options: &Options) -> Result<Vec<File>> {
     let mut alike = HashMap::new();
-    let mut identify = |input: &Input| {
+    let mut identify = |input: Input| {
         read::require_plain(&input.path)?;
         let (stamp, checksum, real) =
-            (stamp(input.path.metadata()?)?, checksum(&input.path)?, input.path.canonicalize()?);
+            (stamp(input.path.metadata()?), checksum(&input.path)?, input.path.canonicalize()?);
         // `/dev/stdin` stands for any file.
         let named = if input.path.starts_with("/dev") { &real } else { &input.path };
-        let folders = input.partitions.iter().rev();
-        let folders =
-            String::from_iter(folders.map(|it| format!("{}={}/", it.column, it.value.as_deref().unwrap_or(""))));
-        let [name, target] =
-            [named, &real].map(|path| folders.clone() + &path.file_name().unwrap_or_default().to_string_lossy());
-        let mut under = |label: &str| {
-            let content = serde_json::to_string(&(label, partition(input), &checksum, options.reading()))?;
-            let twins = twins_before(alike.entry(content.clone()).or_default(), &real);
-            anyhow::Ok(Load { label: label.to_owned(), id: xxh3_128(format!("{content} {twins}").as_bytes()) })
+        // Its name, and its loads, of which the first is by its label.
+        let mut within = |partitions: &[Partition]| {
+            let folders = partitions.iter().rev();
+            let folders =
+                String::from_iter(folders.map(|it| format!("{}={}/", it.column, it.value.as_deref().unwrap_or(""))));
+            let [name, target] =
+                [named, &real].map(|path| folders.clone() + &path.file_name().unwrap_or_default().to_string_lossy());
+            let mut under = |label: &str| {
+                let content = serde_json::to_string(&(label, values_of(partitions), &checksum, options.reading()))?;
+                let twins = twins_before(alike.entry(content.clone()).or_default(), &real);
+                let id = xxh3_128(format!("{content} {twins}").as_bytes());
+                anyhow::Ok(Load { label: label.to_owned(), id, is_twin: twins > 0 })
+            };
+            let label = label.unwrap_or(&name);
+            let aliases = BTreeSet::from([&*name, &*target]).into_iter().filter(|alias| *alias != label);
+            let loads = [label].into_iter().chain(aliases).map(&mut under).collect::<Result<Vec<_>>>()?;
+            let advised = (label == name && loads[0].is_twin).then(|| under(&advised_label(&name, &loads[0])));
+            anyhow::Ok((name, loads, advised.transpose()?))
         };
-        let load = under(label.unwrap_or(&name))?;
-        let aliases = BTreeSet::from([&*name, &*target]).into_iter().filter(|alias| *alias != load.label);
-        let aliases = aliases.map(under).collect::<Result<_>>()?;
-        anyhow::Ok((load, aliases, name, checksum, stamp))
+        let (name, mut aliases, advised) = within(&input.partitions)?;
+        let former = input.named_partitions.as_deref().map(within).transpose()?.map(|(_, loads, _)| loads);
+        let (load, former) = (aliases.remove(0), former.into_iter().flatten().chain(advised).collect());
+        anyhow::Ok(File { input, name, checksum, load, aliases, former, is_labelled: label.is_some(), stamp })
     };
     let file = |input: Input| {
-        let (load, aliases, name, checksum, stamp) =
-            identify(&input).with_context(|| format!("cannot load {}", input.path.display()))?;
-        Ok(File { input, name, checksum, load, aliases, is_labelled: label.is_some(), stamp })
+        let failed = format!("cannot load {}", input.path.display());
+        identify(input).context(failed)
     };
     inputs.into_iter().map(file).collect()
 }
@@ -106,13 +124,13 @@ impl File {
         anyhow!(
             "{why}, so this added nothing. If its rows are new, or once you have deleted those that are in, load this file \
              alone with --label {}",
-            quoted(&format!("{}@{:08x}", self.name, self.load.id as u32))
+            quoted(&advised_label(&self.name, &self.load))
         )
     }
 
     /// Its checksum says nothing of rows that were read after a change.
     pub fn require_unchanged(&self) -> Result<()> {
-        ensure!(stamp(self.input.path.metadata()?)? == self.stamp, Rewritten);
+        ensure!(stamp(self.input.path.metadata()?) == self.stamp, Rewritten);
         Ok(())
     }
 
@@ -121,7 +139,7 @@ impl File {
         let (opened, first) = (std::fs::File::open(&self.input.path)?, self.stamp);
         self.require_unchanged()?;
         Ok(Box::new(parts.map(move |part| {
-            ensure!(stamp(opened.metadata()?)? == first, Rewritten);
+            ensure!(stamp(opened.metadata()?) == first, Rewritten);
             part
         })))
     }
@@ -132,7 +150,8 @@ impl File {
 
     /// Those that can keep it out. A label that the user gave is their word that its rows are new.
     fn binding_loads(&self) -> impl Iterator<Item = &Load> {
-        self.loads().take(if self.is_labelled { 1 } else { usize::MAX })
+        let most = if self.is_labelled { 1 } else { usize::MAX };
+        self.loads().take(most).chain(self.former.iter().take(most))
     }
 }
 
@@ -155,7 +174,7 @@ struct Series {
 
 impl<'a> Labels<'a> {
     pub async fn of(client: Client, table: &'a Definition, files: &[File]) -> Result<Self> {
-        let loads = || files.iter().flat_map(File::loads);
+        let loads = || files.iter().flat_map(|file| file.loads().chain(&file.former));
         let mut labels = Self { client, table, own: loads().map(Load::number).collect(), series: HashMap::new() };
         for label in HashSet::<&str>::from_iter(loads().map(|load| &*load.label)) {
             labels.catch_up(label).await?;
@@ -264,6 +283,10 @@ impl<'a> Labels<'a> {
     }
 }
 
+fn advised_label(name: &str, load: &Load) -> String {
+    format!("{name}@{:08x}", load.id as u32)
+}
+
 fn mark(table: &Definition, label: &str, place: usize, fact: &str) -> String {
     table.mark(&format!("{LABEL}{:032x} {place} {fact}", xxh3_128(label.as_bytes())))
 }
@@ -283,7 +306,11 @@ fn twins_before(alike: &mut Vec<PathBuf>, real_path: &Path) -> usize {
 
 /// What its folders say of a file's rows.
 fn partition(input: &Input) -> Vec<(&String, &Option<String>)> {
-    input.partitions.iter().map(|partition| (&partition.column, &partition.value)).collect()
+    values_of(&input.partitions)
+}
+
+fn values_of(partitions: &[Partition]) -> Vec<(&String, &Option<String>)> {
+    partitions.iter().map(|partition| (&partition.column, &partition.value)).collect()
 }
 
 /// As a shell takes it.
@@ -291,6 +318,6 @@ fn quoted(word: &str) -> String {
     shlex::try_quote(word).map_or_else(|_| word.to_owned(), String::from)
 }
 
-fn stamp(metadata: Metadata) -> Result<(u64, SystemTime)> {
-    Ok((metadata.len(), metadata.modified()?))
+fn stamp(metadata: Metadata) -> Stamp {
+    (metadata.len(), metadata.ctime(), metadata.ctime_nsec())
 }

@@ -16,12 +16,16 @@ use super::cuts::Cuts;
 use super::fit::Fitter;
 use super::flag::Register;
 use super::folders;
+use super::identity::contents::{Contents, SameBytes};
 use super::identity::earlier::Earlier;
 use super::identity::{self, File, Labels};
 use super::options::Options;
 use super::refills::Refills;
 use super::send::{self, Changed, Conversion, Tally, send, stopped};
-use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore, time};
+use super::{
+    Definition, Format, Manifest, counted, current_time, definitions, is_empty, read, report_loaded, restore,
+    retractions, time,
+};
 use crate::output::{remark, say};
 use crate::remote::Remote;
 
@@ -36,9 +40,12 @@ pub struct Arguments {
     /// [default: what each file's name says]
     #[arg(long, value_enum, requires = "table")]
     format: Option<Format>,
-    /// Names the load. The same bytes under it add nothing, and others are refused [default: each file's name]
+    /// Names the load. The same bytes under it add nothing, and others are refused. It says that the rows are new [default: each file's name]
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
+    /// Finish an interrupted load though rows were deleted or changed since it began, and leave those as they are
+    #[arg(long, requires = "table")]
+    keep_deletions: bool,
     /// Restore a dump though some producers are ahead of it, as their later batches went to other tables
     #[arg(long, conflicts_with = "table")]
     keep_producers: bool,
@@ -48,7 +55,8 @@ pub struct Arguments {
     remote: Remote,
 }
 
-pub async fn run(Arguments { paths, table, format, label, keep_producers, options, remote }: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { paths, table, format, label, keep_deletions, keep_producers, options, remote } = arguments;
     for path in &paths {
         let is_folder = path.metadata().with_context(|| format!("cannot find {}", path.display()))?.is_dir();
         match (is_folder, &table) {
@@ -79,15 +87,36 @@ pub async fn run(Arguments { paths, table, format, label, keep_producers, option
         last_emptied.write(&mut cluster.client(0), time).await?;
         labels.release(time).await?;
     }
-    let last_emptied = last_emptied.value.max(last_truncated(&mut cluster.client(0), table).await?);
+    let truncated = last_truncated(&mut cluster.client(0), table).await?;
+    let last_emptied = last_emptied.value.max(truncated);
     let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files, last_emptied).await;
     let earlier = earlier.context("cannot list the loads of earlier releases")?;
-    let mut run =
-        Run { cluster: &cluster, definition: table, options: &options, labels, earlier, emptied, last_emptied };
-    let mut has_repeat = false;
+    let contents = Contents { client: cluster.client(0), table, last_emptied };
+    let mut run = Run {
+        cluster: &cluster,
+        definition: table,
+        options: &options,
+        keep_deletions,
+        labels,
+        contents,
+        earlier,
+        emptied,
+        truncated,
+        last_emptied,
+    };
+    run.note_contents(&files).await?;
+    let (mut has_repeat, mut copies) = (false, 0);
     for file in &files {
         let path = file.input.path.display();
-        let tally = run.load(file).await.with_context(|| format!("cannot load {path}"))?;
+        let tally = match run.load(file).await.with_context(|| format!("cannot load {path}")) {
+            // It must not keep a folder's later files out.
+            Err(error) if error.is::<SameBytes>() && files.len() > 1 => {
+                remark!("{error:#}");
+                copies += 1;
+                continue;
+            }
+            outcome => outcome?,
+        };
         has_repeat |= tally.is_none_or(|tally| tally.before > 0);
         match tally {
             Some(tally) => report_loaded(&tally, path, &name),
@@ -97,6 +126,10 @@ pub async fn run(Arguments { paths, table, format, label, keep_producers, option
     if has_repeat {
         remark!("Rows are not added twice, even if they were deleted since. {AGAIN}");
     }
+    ensure!(
+        copies == 0,
+        "all is loaded but the {copies} named above. Leave out a file that is a copy, or start its name with _ in its folder"
+    );
     Ok(())
 }
 
@@ -122,15 +155,30 @@ struct Run<'a> {
     cluster: &'a Cluster,
     definition: &'a Definition,
     options: &'a Options,
+    keep_deletions: bool,
     labels: Labels<'a>,
+    contents: Contents<'a>,
     earlier: Earlier<'a>,
     /// A time at which the table was empty, before this run's files filled it.
     emptied: Option<u64>,
-    /// The last at which any run has found it so, or a statement has made it so. A load from before then can't go on, as its first rows are gone.
+    /// The last at which a statement has made it so.
+    truncated: Option<u64>,
+    /// That, or the last at which any run has found it so. A load from before then can't go on, as its first rows are gone.
     last_emptied: Option<u64>,
 }
 
 impl Run<'_> {
+    /// Earlier releases did not record the bytes of the files that they loaded, and a copy may come first among `files`.
+    async fn note_contents(&mut self, files: &[File]) -> Result<()> {
+        for file in files {
+            let loaded_at = self.labels.finished_at(file).await?.or(self.earlier.finished_at(file).await?);
+            if loaded_at > self.last_emptied {
+                self.contents.record(file).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// None if all of the file had been loaded.
     async fn load(&mut self, file: &File) -> Result<Option<Tally>> {
         if let Some(loaded_at) = self.labels.finished_at(file).await? {
@@ -153,12 +201,22 @@ impl Run<'_> {
         let before = cuts.iter().flat_map(Cuts::batches).take(batches as usize).sum();
         let sent = Tally { before, batches, ..Tally::default() };
         self.require_rows_of(file, &load).await?;
+        if batches > 0 && cuts.iter().flat_map(Cuts::batches).count() as u64 > batches && !self.keep_deletions {
+            ensure!(
+                !retractions::any_since(client, self.definition, &load).await?,
+                file.may_double(&format!(
+                    "its first {} were loaded before, and rows of the table have been deleted or changed since. \
+                     --keep-deletions loads only the rest. That was not given",
+                    counted(sent.before)
+                ))
+            );
+        }
 
         let now = Time(current_time(client).await?);
         let Some((first, own_cuts)) = check(input, &table, options, now, sent.before).map_err(stopped)? else {
             file.require_unchanged()?;
             if batches > 0 {
-                self.labels.finish(file).await?;
+                self.finish(file).await?;
             }
             return Ok((batches == 0).then_some(sent));
         };
@@ -175,11 +233,20 @@ impl Run<'_> {
         file.require_unchanged().map_err(stopped)?;
         // A file that goes on with an earlier release's load may yet prove to differ from it.
         if !is_earlier {
+            if cuts.is_none() {
+                self.contents.require_new(file).await?;
+            }
             // The cuts come first. They tell a run that finds the table empty that this one's rows are yet to come.
             if cuts.is_none() {
                 cuts = Some(own_cuts.store(client, &load).await?);
             }
             self.labels.claim(file).await?;
+            if batches == 0 {
+                self.contents.claim(file).await?;
+            }
+            if cuts.iter().flat_map(Cuts::batches).nth(1).is_some() {
+                retractions::begin(client, self.definition, &load).await?;
+            }
         }
 
         let options = Options { is_quiet: true, ..options.clone() };
@@ -204,13 +271,19 @@ impl Run<'_> {
         if is_earlier {
             self.labels.record(file).await?;
         }
-        self.labels.finish(file).await?;
+        self.finish(file).await?;
         Ok((tally.now > 0).then_some(tally))
+    }
+
+    async fn finish(&mut self, file: &File) -> Result<()> {
+        self.contents.record(file).await?;
+        self.labels.finish(file).await
     }
 
     async fn require_rows_of(&self, file: &File, load: &str) -> Result<()> {
         let client = &mut self.cluster.client(0);
         let Some((_, loaded_at)) = client.last_batch(&send::first_producer(load)).await? else { return Ok(()) };
+        ensure!(self.truncated < Some(loaded_at), self.emptied_since());
         self.require_rows(file, loaded_at, self.last_emptied).await?;
         let began = Cuts::stored_at(client, load).await?.unwrap_or(loaded_at);
         ensure!(
@@ -218,6 +291,11 @@ impl Run<'_> {
             file.may_double("its load is unfinished, and the table was emptied while that ran")
         );
         Ok(())
+    }
+
+    fn emptied_since(&self) -> String {
+        let table = &self.definition.name;
+        format!("it was loaded before, so this added nothing, but \"{table}\" has been emptied since. {AGAIN}")
     }
 
     /// Fails if the rows that were loaded at that time are known to be gone, since to go on would report success for them.
@@ -229,10 +307,7 @@ impl Run<'_> {
             matches!(parts.map(|mut parts| parts.next()), Ok(Some(Ok(it))) if retracts(&it.rows))
         };
         if (emptied >= Some(loaded_at) || is_empty(self.cluster, &table.name).await?) && !retracts() {
-            bail!(
-                "it was loaded before, so this added nothing, but \"{}\" has been emptied since. {AGAIN}",
-                table.name
-            );
+            bail!(self.emptied_since());
         }
         ensure!(
             !Refills::of(&mut self.cluster.client(0), self.definition).await?.any_after(loaded_at),

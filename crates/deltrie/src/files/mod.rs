@@ -18,6 +18,7 @@ mod options;
 mod read;
 mod refills;
 mod restore;
+mod retractions;
 mod send;
 mod time;
 mod write;
@@ -89,8 +90,9 @@ struct Manifest {
 
 impl Manifest {
     const FILE: &str = "dump.json";
-    /// Format 1 differs only in that it names no editions, and format 2 in that it has only relations.
-    const FORMAT: u32 = 3;
+    /// Format 1 differs only in that it names no editions, format 2 in that it has only relations, and format 3 in that the
+    /// commands which read no later one know no watermarks.
+    const FORMAT: u32 = 4;
 }
 
 /// A table, a view, an index or another object.
@@ -233,6 +235,7 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
 
 /// Fails, and names them, if a restore of the `noun` that has just been saved would not bring some `definitions` back as they are.
 fn require_proved(definitions: Vec<Definition>, noun: &str) -> Result<()> {
+    let set_aside = Vec::from_iter(definitions.iter().filter(|it| it.is_set_aside).map(|it| it.name.clone()));
     let mut names = Vec::new();
     for step in restore::plan::plan(definitions, repr::Version::NEWEST, None) {
         if let Some(flaw) = step.flaw {
@@ -245,6 +248,12 @@ fn require_proved(definitions: Vec<Definition>, noun: &str) -> Result<()> {
         "the {noun} is saved, with every table's rows, but it can't restore the definition of {}. That is a bug in \
          Deltrie. Meanwhile, define what is named in another way",
         names.join(", ")
+    );
+    ensure!(
+        set_aside.is_empty(),
+        "the {noun} is saved, with every table's rows, but a restore would leave out what is set aside, with its grants \
+         and sinks: {}. Replace or drop those views, and make another",
+        set_aside.join(", ")
     );
     Ok(())
 }

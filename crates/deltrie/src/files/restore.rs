@@ -17,11 +17,11 @@ use client::{Client, Cluster};
 use repr::Version;
 
 pub use self::numbers::set_numbers;
-use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
+use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, later_producers, spelled};
 use self::plan::{Flaw, Step, plan};
 pub use self::source::Source;
 use self::tables::{Changed, Restore, Rows, Unread, has_foreign_rows};
-use self::under_way::{LastBegun, MARK, is_under_way};
+use self::under_way::{LastBegun, MARK, another_under_way, is_under_way};
 pub use self::under_way::{is_held_back, require_none_abandoned, require_none_under_way};
 use super::flag::Flag;
 use super::refills::Refills;
@@ -34,8 +34,9 @@ pub struct Contents<'a> {
     pub relations: Vec<Definition>,
     /// That of the cluster which they are from, if it is known to be past the first.
     pub version: Option<Version>,
-    /// Each producer's last number.
-    pub numbers: BTreeMap<String, u64>,
+    pub time: u64,
+    /// Each producer's last number. The first dumps don't say.
+    pub numbers: Option<BTreeMap<String, u64>>,
     /// The tables' watermarks, as the cluster gave them.
     pub event_times: Option<serde_json::Value>,
     /// The user's word that the later batches of those that are ahead went to other tables.
@@ -47,6 +48,7 @@ pub struct Contents<'a> {
 
 /// A restore that has been through all the definitions and rows.
 pub struct Restored {
+    identity: u128,
     /// Set unless an earlier run has finished, and has left nothing to do.
     is_under_way: bool,
     /// Set if an earlier run has ended, and some of what it brought is still there.
@@ -78,11 +80,9 @@ pub fn require_version(saved: Option<Version>, own: Version) -> Result<()> {
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
-    let Contents { relations, version, numbers, event_times, keeps_producers, identity, ref source } = contents;
-    let noun = source.noun();
-    for Definition { name, .. } in relations.iter().filter(|relation| relation.is_set_aside) {
-        remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
-    }
+    let Contents { relations, version, time, numbers, event_times, keeps_producers, identity, ref source } = contents;
+    let (noun, lists_producers, numbers) = (source.noun(), numbers.is_some(), numbers.unwrap_or_default());
+    let set_aside = Vec::from_iter(relations.iter().filter(|relation| relation.is_set_aside).cloned());
     let steps = plan(relations, version.unwrap_or(Version::FIRST), Some(source));
     let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
@@ -103,7 +103,10 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     let is_known = |(name, _): &(String, u64)| found.get(name).is_some_and(|(last, _)| *last > 0);
     let (known, unknown) = numbers.clone().into_iter().partition(is_known);
 
+    // Before it is asked whether one is under way, which a restore says before it is the last to have begun.
+    let mut last_begun = LastBegun::read(&mut client).await?;
     let mut restored = Restored {
+        identity,
         is_under_way: is_under_way(&mut client).await?,
         finished: first_producer(&format!("finished {identity:032x}")),
         ended_flawed: first_producer(&format!("flawed {identity:032x}")),
@@ -113,7 +116,6 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         missing: Vec::new(),
         flawed: Vec::new(),
     };
-    let mut last_begun = LastBegun::read(&mut client).await?;
     // To end this restore ends any other too, which is right only if the user has dropped the tables of that.
     let has_other_tables =
         present.iter().any(|it| it.is_table && steps.iter().all(|step| !it.is_same(&step.definition)));
@@ -121,9 +123,7 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         !restored.is_under_way
             || !last_begun.is_other_than(identity)
             || last_begun.has_created_tables() && !has_other_tables,
-        "the restore of another dump or backup has not finished, so nothing was restored. Run that again. To give it \
-         up, DROP PRODUCER {}",
-        spelled(MARK)
+        another_under_way()
     );
     let is_unfinished = restored.is_under_way || restored.awaits_mending(&mut client).await?;
 
@@ -181,20 +181,45 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     if let Some(table) = foreign_rows.filter(|_| !tables_are_in_use) {
         bail!(has_foreign_rows(table, source));
     }
+    for view in steps.iter().filter(|step| !was_read_back && existing(step).is_some()) {
+        if let Some(table) = empty.iter().find(|table| Some(&table.definition.name) == view.closes.as_ref()) {
+            let (view, table) = (&view.definition.name, &table.definition);
+            ensure!(
+                source.tally(table)??.before == 0,
+                "only view \"{view}\" can fill \"{}\", so nothing was restored; drop that view first",
+                table.name
+            );
+        }
+    }
     // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
     // A producer's record does not say where its later batches went. If to these tables, it must send them again.
     let may_be_ahead = was_read_back || keeps_producers;
+    let (mut compared, mut found) = (numbers.clone(), found);
+    if lists_producers && !may_be_ahead && !tables.is_empty() {
+        for (name, last) in later_producers(&mut client, time).await? {
+            compared.entry(name.clone()).or_insert(0);
+            found.entry(name).or_insert((last, false));
+        }
+    }
     let is_ahead = |(name, dumped): (&String, &u64)| found.get(name).is_some_and(|(last, _)| last > dumped);
-    let hint = match has_other_tables && !may_be_ahead && numbers.iter().any(is_ahead) {
+    let hint = match has_other_tables && !may_be_ahead && compared.iter().any(is_ahead) {
         true => " (--keep-producers lets in those whose later batches all went to other tables)",
         false => "",
     };
-    check_numbers(&numbers, &found, may_be_ahead).with_context(|| format!("{PRODUCERS_FAILED}{hint}"))?;
+    check_numbers(&compared, &found, may_be_ahead).with_context(|| format!("{PRODUCERS_FAILED}{hint}"))?;
     for (name, dumped) in &numbers {
         if let Some((last, _)) = found.get(name).filter(|(last, _)| last > dumped) {
             let name = spelled(name);
             remark!("Producer {name} stays at number {last}, though the {noun} has its batches only up to {dumped}");
         }
+    }
+    // What exists already may have been granted to others than the backup's users.
+    if matches!(source, Source::Backup(_)) && !restored.is_repeat && !refills.is_empty() && !was_read_back {
+        let names = Vec::from_iter(steps.iter().filter_map(existing).filter(|it| it.noun.is_none()).map(|it| &it.name));
+        client
+            .act_anywhere("revoke for restore", serde_json::json!(names))
+            .await
+            .context("cannot revoke the grants")?;
     }
     // Before any producer is held back, so that no earlier restore's receipt lets it go.
     for (table, load) in &refills {
@@ -269,7 +294,16 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
     }
     for step in late {
+        // Another run could no longer fill its table.
+        if step.closes.is_some() && !restored.has_all_rows && existing(step).is_none() {
+            restored.missing.push(step.definition.name.clone());
+            continue;
+        }
         restored.create(&client, step, existing(step).is_some(), source).await;
+    }
+    for view in set_aside.into_iter().filter(|view| !present.iter().any(|it| it.is_same(view) && !it.is_set_aside)) {
+        remark!("{} was set aside, so it is not created\n{};", view.name, view.statement());
+        restored.flawed.push(view.name);
     }
     Ok(restored)
 }
@@ -290,7 +324,12 @@ impl Restored {
         let mut outcome = Ok(());
         if *is_run && !exists {
             say!("Creating {name}");
-            let creating = async { client.session().await?.execute_unless_silent(&definition.statement()).await };
+            // A backup brings its own grants.
+            let statement = match source {
+                Source::Backup(_) => format!("UNGRANTED {}", definition.statement()),
+                Source::Dump(_) => definition.statement(),
+            };
+            let creating = async { client.session().await?.execute_unless_silent(&statement).await };
             outcome = creating.await.map(drop);
         }
         let failed = format!("cannot create {name} by its statement in {}", source.manifest());
@@ -325,6 +364,7 @@ impl Restored {
         );
         self.begun_anew.set(client, false).await?;
         if self.is_under_way {
+            LastBegun::read(client).await?.require(self.identity)?;
             let outcome = if self.flawed.is_empty() { self.finished } else { self.ended_flawed };
             let marks = [(outcome, 1), (MARK.to_owned(), 1)].into();
             set_numbers(client, &marks, true).await.context("cannot record that the restore has ended")?;

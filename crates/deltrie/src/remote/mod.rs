@@ -45,7 +45,8 @@ impl Remote {
             remark!("Trying, though node {} is not ready: {}", self.at, status.why_not_ready());
         }
         let others = status.up().map(|node| &node.address).filter(|&address| *address != self.at);
-        Cluster::new(&Vec::from_iter([&self.at].into_iter().chain(others).cloned()), login)
+        let cluster = Cluster::new(&Vec::from_iter([&self.at].into_iter().chain(others).cloned()), login)?;
+        Ok(cluster.reporting(|why| remark!("{why}; still trying")))
     }
 
     pub async fn version(&self) -> Result<repr::Version> {

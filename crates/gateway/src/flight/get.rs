@@ -124,7 +124,7 @@ async fn send_rows(
         Some(answer) => answer,
         None => Box::pin(query.read(as_of)).await?,
     };
-    let token = frontend.origin(time).token(time);
+    let token = ReadOrigin { is_query: true, ..frontend.origin(time) }.token(time);
     let metadata = [("time".to_owned(), time.0.to_string()), ("token".to_owned(), token)].into();
 
     let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));

@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use node::Time;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use session::Frontend;
 use session::access::Caller;
-use sql::{Error, Result, Rights};
+use session::{Frontend, introspection};
+use sql::{Error, Result, Rights, SqlState};
 
 use super::{from_json, invalid};
 use crate::MAX_PRODUCERS_A_CALL;
@@ -25,14 +26,25 @@ pub async fn dump(frontend: &Frontend, body: &[u8]) -> Result<impl Iterator<Item
         as_of: u64,
         #[serde(default)]
         with_tables: bool,
+        /// Leaves out the commands' own, and those that have saved nothing after this time.
+        after: Option<u64>,
     }
-    let Body { as_of, with_tables } = from_json("the action's body", body)?;
+    let Body { as_of, with_tables, after } = from_json("the action's body", body)?;
     if with_tables {
         frontend.node.catalog().await?.check_sources_whole(|_| true, Time(as_of))?;
     }
     let mut numbers = frontend.node.last_numbers(Time(as_of)).await?;
     // A dump has a source's tables, and not the source.
     numbers.retain(|name, _| !name.ends_with(node::POSITION_SUFFIX));
+    if let Some(after) = after {
+        numbers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
+        let if_later = async |(name, seq): (String, u64)| {
+            let last = frontend.node.last_saved(&name).await?;
+            Result::<_>::Ok(last.is_some_and(|(_, time)| time.0 > after).then_some((name, seq)))
+        };
+        let later = stream::iter(numbers).map(if_later).buffer_unordered(MAX_PRODUCERS_A_CALL);
+        numbers = later.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+    }
     let memory = frontend.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
         Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers")
             .with_hint("Try again.")
@@ -41,6 +53,20 @@ pub async fn dump(frontend: &Frontend, body: &[u8]) -> Result<impl Iterator<Item
         let _charged = &memory;
         json!(number)
     }))
+}
+
+/// For a load: as [`node::Node::retractions_beside`].
+pub async fn retractions(frontend: &Frontend, body: &[u8]) -> Result<Value> {
+    #[derive(Deserialize)]
+    struct Body {
+        oid: i32,
+        producer: String,
+    }
+    let Body { oid, producer } = from_json("the action's body", body)?;
+    let catalog = frontend.node.catalog().await?;
+    let table = catalog.relations().find(|it| it.is_table() && introspection::oid(it) == oid);
+    let table = table.ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "the table has been dropped"))?;
+    Ok(frontend.node.retractions_beside(table, &producer).await?.into())
 }
 
 /// Holds producers back, or with `has_rows` lets them go on. One that has no number gets the one that is given, and one

@@ -340,6 +340,7 @@ impl Admission {
                         let published = write.stage.iter().flat_map(|stage| &stage.publishes);
                         sealed.published.extend(published.map(|table| ArrangementId(table.0)));
                         sealed.inputs.extend(record(tick.time, std::slice::from_ref(&write)));
+                        sealed.inputs.extend(super::retractions::record(catalog, std::slice::from_ref(&write)));
                     }
                     // It is needed again if this tick had no room, or is discarded.
                     self.attached.insert(attachment, write);
@@ -404,6 +405,7 @@ impl Admission {
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         self.waiting.iter_mut().for_each(|write| write.was_passed_over = true);
         sealed.inputs.extend(record(tick.time, &writes));
+        sealed.inputs.extend(super::retractions::record(catalog, &writes));
 
         for (ticket, outcome) in self.locks.grant(tick.time).into_iter().filter(|(ticket, _)| ticket.node == me) {
             match outcome {
@@ -766,6 +768,7 @@ mod tests {
             turn: None,
             booking: None,
             stage: None,
+            retracted: Vec::new(),
         }
     }
 

@@ -192,6 +192,7 @@ mod tests {
             turn: None,
             booking: None,
             stage: None,
+            retracted: Vec::new(),
         };
         (write, outcome)
     }

@@ -14,6 +14,8 @@
 //! They are CRCs, which processors compute as fast as they read. They guard a producer only against its own mistakes, so
 //! they need not withstand an adversary.
 
+use std::collections::BTreeSet;
+
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
@@ -143,14 +145,33 @@ pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
 }
 
 /// Whether `table` took the batch `first` as `signed`, whose [`hash`] is `taken`, or did before its last few columns were added.
-pub fn was_taken_as(first: Hashes, table: &sql::Relation, signed: &RecordBatch, taken: u64) -> bool {
+/// Only the last `idle` columns can be such, in which `signed` has nothing that the first would not have been given.
+pub fn was_taken_as(first: Hashes, table: &sql::Relation, signed: &RecordBatch, idle: usize, taken: u64) -> bool {
     const MAX_ADDED: usize = 16;
     let kept_bits = if first.sent.is_some() { u64::MAX } else { u32::MAX.into() };
     let is_first = |hash: u64| first != UNKNOWN_HASH && (hash ^ first.taken) & kept_bits == 0;
     let width = signed.num_columns() - 1;
     let first_columns = |kept: usize| signed.project(&Vec::from_iter((0..kept).chain([width]))).ok();
-    let mut narrower = (1..width).rev().take(MAX_ADDED).filter_map(first_columns);
+    let mut narrower = (1..width).rev().take(idle.min(MAX_ADDED)).filter_map(first_columns);
     is_first(taken) || table.id != table.lineage && narrower.any(|rows| is_first(hash(table.lineage, &rows)))
+}
+
+/// How many of the last columns of `signed` were not `sent`, or hold only their defaults. The `filled` ones don't count.
+pub fn idle_columns(
+    table: &sql::Relation,
+    signed: &RecordBatch,
+    sent: Option<&sql::ColumnNames>,
+    filled: &[usize],
+) -> usize {
+    let is_idle = |at: &usize| {
+        let is_sent = sent.is_none_or(|sent| sent.iter().any(|(id, _)| table.position_of(*id) == Some(*at)));
+        let mut at_default = BTreeSet::from([*at]);
+        if is_sent && !table.is_generated(*at) {
+            table.keep_columns_at_default(&mut at_default, signed);
+        }
+        !at_default.is_empty()
+    };
+    (0..signed.num_columns() - 1).rev().filter(|at| !filled.contains(at)).take_while(is_idle).count()
 }
 
 /// Hashes a column that has no NULLs.

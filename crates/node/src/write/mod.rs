@@ -22,6 +22,7 @@ mod presort;
 mod producer;
 mod queued;
 mod replaced;
+mod retractions;
 mod room;
 pub(crate) mod saved;
 mod staged;
@@ -230,6 +231,7 @@ impl Ingest {
             turn: None,
             booking: None,
             stage: None,
+            retracted: Vec::new(),
         };
         Ok((write, outcome))
     }

@@ -26,7 +26,9 @@ use super::saved::{Hashes, REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::Node;
 use crate::core::in_place;
-use crate::errors::{OUT_OF_SEQUENCE, SUPERSEDED, dropped, outcome_unknown, restore_unfinished, unavailable};
+use crate::errors::{
+    NUMBER_USED, OUT_OF_SEQUENCE, SUPERSEDED, dropped, outcome_unknown, restore_unfinished, unavailable,
+};
 
 /// A producer whose name starts so is the same for all users.
 pub const SHARED_PRODUCER_PREFIX: &str = "deltrie load: ";
@@ -147,9 +149,19 @@ impl Producer {
         let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
         let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
-            return match self.sent(seq).filter(|first| content::was_taken_as(first.hash, table, &given, hash)) {
-                Some(first) => Ok(self.duplicate(seq, first, table.clone())),
-                None => Err(self.refusal(seq).await?),
+            let idle = content::idle_columns(table, &signed, sent.as_ref(), filled);
+            let is_alike = |first: &Sent, idle| content::was_taken_as(first.hash, table, &given, idle, hash);
+            // The hashes can't tell every other form of the same rows, such as `1` as text after an `ALTER`.
+            let may_be_same =
+                |first: &Sent| table.id != table.lineage && first.hash != UNKNOWN_HASH && !is_alike(first, usize::MAX);
+            return match self.sent(seq) {
+                Some(first) if is_alike(first, idle) => Ok(self.duplicate(seq, first, table.clone())),
+                Some(first) if self.mark.is_none() && may_be_same(first) => {
+                    let mut refusal = self.refusal(seq).await?;
+                    refusal.sqlstate = NUMBER_USED;
+                    Err(refusal)
+                }
+                _ => Err(self.refusal(seq).await?),
             };
         }
         drop(given);
@@ -344,7 +356,6 @@ impl Producer {
         };
         self.claim.check()?;
         let message = format!("expected number {} from \"{}\": {problem}", self.next, self.claim.producer);
-        // The hashes can't tell every other form of the same rows, such as `1` as text after an `ALTER`.
         let hint = match (1..self.next).contains(&seq) {
             true => {
                 "That number has taken effect. Send these rows under a new one only if they are not those that it had."

@@ -64,6 +64,8 @@ pub struct Part {
     pub updates: Updates,
     /// In place of `updates`, if they were very many.
     pub presorted: Option<Batch>,
+    /// Whether it [counts as a retraction](super::retractions).
+    pub retracts: bool,
     /// The columns that a producer gave, by its names, unless those are all the table's.
     pub sent: Option<sql::ColumnNames>,
     /// `None` unless the owners have been asked.
@@ -78,6 +80,7 @@ impl Part {
     pub fn new(table: Arc<Relation>, updates: Updates) -> Self {
         Self {
             table,
+            retracts: updates.diffs.iter().any(|diff| *diff < 0),
             updates,
             presorted: None,
             sent: None,
@@ -147,6 +150,8 @@ pub struct Write {
     /// The number of its [booking](super::bookings) in this generation.
     pub booking: Option<u64>,
     pub stage: Option<Stage>,
+    /// The lineages of the tables that it [counts as retracting from](super::retractions), whatever its parts do.
+    pub retracted: Vec<RelationId>,
 }
 
 impl Write {

@@ -2,6 +2,8 @@
 //!
 //! It is a table like any other, keyed by the producer's name. A batch's row commits in the batch's own tick and is
 //! kept on the same copies, so the record and the data can never disagree. A batch's second hash is a second row.
+//!
+//! The table also has *counters*, which are rows with counts above one. They are no producers, and no list has them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +23,9 @@ pub const UNKNOWN_HASH: Hashes = Hashes::lone(0);
 /// Of a row that is no batch, but a mark with the producer's last number. A restore has yet to bring the rows up to that
 /// number, so the producer must not go on, or it would skip them.
 pub const RESTORING_HASH: Hashes = Hashes::lone(1);
-/// Stands for the time in the row that has a batch's [`Hashes::sent`].
+/// Ends the name of each counter. It is that of a user who can't exist, so no client can claim one.
+pub const COUNTER_SUFFIX: &str = "\t:counter";
+/// Stands for the time in the row that has a batch's [`Hashes::sent`], and in a counter's rows.
 const SECOND_ROW: Time = Time(u64::MAX);
 
 /// See [`super::content`].
@@ -89,6 +93,12 @@ pub fn input<'a>(changes: &[(&'a str, Saved, i64)]) -> Input {
     }
 }
 
+/// Adds one to some counters, each of which has a count for every key.
+pub fn count(counters: &[(String, u64)]) -> Input {
+    let row = |key| Saved { seq: 0, time: SECOND_ROW, hash: Hashes::lone(key) };
+    input(&Vec::from_iter(counters.iter().map(|(name, key)| (name.as_str(), row(*key), 1))))
+}
+
 fn key(producer: &str) -> [ArrayRef; 1] {
     [Arc::new(StringArray::from(vec![producer]))]
 }
@@ -99,12 +109,19 @@ pub fn key_hash(producer: &str) -> u64 {
 }
 
 /// A producer's saved batches as of `time`, in order, and then its mark if it has one.
+///
+/// Of a counter it gives each key as a hash, with its count as the number.
 pub fn read(table: &Reader, producer: &str, time: Time) -> trace::Result<Vec<Saved>> {
     let (mut saved, mut sent) = (Vec::<Saved>::new(), BTreeMap::new());
     for updates in table.probe(&key(producer), 1, Read::contents(time))? {
         let updates = updates?;
         let number = |column: usize, row| updates.columns[column].as_primitive::<UInt64Type>().value(row);
         let rows = 0..updates.len();
+        if producer.ends_with(COUNTER_SUFFIX) {
+            let count = |row| Saved { seq: updates.diffs[row] as u64, time, hash: Hashes::lone(number(3, row)) };
+            saved.extend(rows.map(count));
+            continue;
+        }
         for (seq, time, hash) in rows.map(|row| (number(1, row), Time(number(2, row)), number(3, row))) {
             match time {
                 SECOND_ROW => _ = sent.insert(seq, hash),

@@ -49,6 +49,8 @@ struct Writer {
     deadline: Mutex<Option<Instant>>,
     /// Parts that were queued under an earlier number go into no tick.
     attempt: AtomicU64,
+    /// The lineages of the tables that it has retracted from.
+    retracted: Mutex<BTreeSet<RelationId>>,
 }
 
 /// Dropping it rolls back what is not published. After an error it must be dropped, or [undone](Self::undo_after).
@@ -84,7 +86,12 @@ impl StagedWrite {
     pub fn new(node: &Node, permission: Permission) -> Self {
         let writers = &node.0.ingest.writers;
         let id = Staging { process: node.incarnation(), number: writers.count.fetch_add(1, Relaxed) };
-        let writer = Arc::new(Writer { id, deadline: Mutex::default(), attempt: AtomicU64::new(0) });
+        let writer = Arc::new(Writer {
+            id,
+            deadline: Mutex::default(),
+            attempt: AtomicU64::new(0),
+            retracted: Mutex::default(),
+        });
         let mut all = writers.all.lock();
         all.retain(|earlier| earlier.strong_count() > 0);
         all.push(Arc::downgrade(&writer));
@@ -237,6 +244,7 @@ impl StagedWrite {
         self.set_idle(false);
         let ingest = &self.node.0.ingest;
         let (mut write, refusal) = ingest.prepare(parts_of(batches), author, self.while_claimed()).await?;
+        write.retracted = Vec::from_iter(self.writer.retracted.lock().iter().copied());
         write.stage = Some(Stage { writer: self.writer.id, publishes: self.tables.clone() });
         let publish = |catalog: &Catalog| {
             catalog.check_claims(&self.tables, self.writer.id)?;
@@ -281,6 +289,8 @@ impl StagedWrite {
             let sent = part.iter().filter(|(table, _)| is_lasting(table)).map(|(_, rows)| size_bytes(rows.columns()));
             let replaced = write.parts.iter().filter(|it| is_lasting(&it.table)).flat_map(|it| &it.replaced);
             self.undo_room.keep_for(&self.node, sent.chain(replaced.map(|it| it.all_bytes)).sum())?;
+            let retracting = write.parts.iter().filter(|it| it.retracts && is_lasting(&it.table));
+            self.writer.retracted.lock().extend(retracting.map(|it| it.table.lineage));
         }
         write.stage = Some(Stage { writer: self.writer.id, publishes: Vec::new() });
         // A staged retraction frees nothing yet. The room that is kept for deletes is left for undoing it.

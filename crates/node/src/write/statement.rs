@@ -85,7 +85,7 @@ impl Ingest {
         }
     }
 
-    async fn commit(
+    pub(super) async fn commit(
         &self,
         parts: Vec<Part>,
         lock: Option<&Lock>,

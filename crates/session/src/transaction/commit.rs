@@ -113,6 +113,9 @@ impl Transaction {
         for table in state.emptied.relations() {
             Box::pin(self.node.note_emptying(oid(table))).await.map_err(not_committed)?;
         }
+        if state.deferred.drops_anything() {
+            Box::pin(self.node.note_replacing(|table| state.deferred.drops(table))).await.map_err(not_committed)?;
+        }
         state.writes = WriteSet::default();
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
         if state.deferred.is_empty() {

@@ -1,9 +1,9 @@
 //! The catalog as it is saved: an entry for each relation, user and other object, one for the next id, one once a user is dropped,
-//! one once the cluster's version is past the first, and one once its times have a [`Parity`].
+//! one once the cluster's version is past the first, one once its times have a [`Parity`], and one for the tables that are loaded.
 //!
 //! A change is saved and sent as only the entries that it writes or removes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use crate::{Error, Result, SqlState};
 const NEXT_ID: &str = "next id";
 const VERSIONS: &str = "versions";
 const DROPPED_A_USER: &str = "dropped a user";
+const LOADED: &str = "loaded tables";
 const RELATION_PREFIX: &str = "relation/";
 const STAGED_WRITES_PREFIX: &str = "staged writes/";
 const PROGRESS_PREFIX: &str = "event time/";
@@ -62,6 +63,7 @@ impl Catalog {
         let parities = [(earlier.parity, None), (self.parity, Some(Bytes::new()))].into_iter();
         let parities = parities.filter(|_| self.parity != earlier.parity);
         let parities = parities.filter_map(|(parity, bytes)| Some((parity?.entry().to_owned(), bytes)));
+        let loaded = (self.loaded != earlier.loaded).then(|| (LOADED.to_owned(), Some(encode(&*self.loaded))));
         let connectors = changed(&earlier.connectors, &self.connectors)
             .map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
         let secrets =
@@ -79,6 +81,7 @@ impl Catalog {
             .chain(versions)
             .chain(dropped_a_user)
             .chain(parities)
+            .chain(loaded)
             .collect()
     }
 
@@ -93,7 +96,20 @@ impl Catalog {
         }
     }
 
-    /// Whether nothing but sequences and event time has changed since `earlier`. Even a change that was undone has used up an id, or has
+    pub fn counts_retractions(&self, lineage: RelationId) -> bool {
+        self.loaded.contains(&lineage)
+    }
+
+    /// Has the retractions from this table counted for as long as it exists.
+    pub fn count_retractions(&self, lineage: RelationId) -> Altered {
+        if self.counts_retractions(lineage) {
+            return Altered::nothing();
+        }
+        let others = self.loaded.iter().copied().filter(|other| self.current(*other).is_some());
+        Altered::to(Self { loaded: Arc::new(BTreeSet::from_iter(others.chain([lineage]))), ..self.clone() })
+    }
+
+    /// Whether nothing but sequences, event time and loads has changed since `earlier`. Even a change that was undone has used up an id, or has
     /// rewritten an entry.
     pub fn only_advances(&self, earlier: &Self) -> bool {
         let is_sequence = |name: &str| {
@@ -102,7 +118,7 @@ impl Catalog {
         };
         self.entries_since(earlier)
             .iter()
-            .all(|(name, _)| is_sequence(name).is_some() || name.starts_with(PROGRESS_PREFIX))
+            .all(|(name, _)| is_sequence(name).is_some() || name.starts_with(PROGRESS_PREFIX) || name == LOADED)
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -138,6 +154,7 @@ impl Catalog {
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
                 }
+                (None, None, Some((_, bytes))) if name == LOADED => catalog.loaded = Arc::new(decode(name, bytes)?),
                 (None, None, entry) if let Some(parity) = Parity::ALL.into_iter().find(|it| it.entry() == name) => {
                     catalog.parity = entry.map(|_| parity).or(catalog.parity.filter(|other| *other != parity));
                 }

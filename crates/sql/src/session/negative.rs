@@ -33,8 +33,18 @@ impl Prepared {
 impl Relation {
     /// False of anything but a table without a primary key.
     pub(crate) async fn has_negative_rows(self: &Arc<Self>, source: &dyn Source) -> Result<bool> {
-        Ok(self.kind == Kind::Table
-            && matches!(counts(source, vec![Scan::everything(self)?.only_negative()?]).await?, Counts::Signed))
+        Ok(self.kind == Kind::Table && Scan::everything(self)?.has_negative_rows(source).await?)
+    }
+}
+
+impl Scan {
+    /// Whether its relation can have any rows with negative counts.
+    pub fn may_be_negative(&self, catalog: &Catalog) -> bool {
+        may_be_negative(catalog, self.relation())
+    }
+
+    pub async fn has_negative_rows(&self, source: &dyn Source) -> Result<bool> {
+        Ok(matches!(counts(source, vec![self.only_negative()?]).await?, Counts::Signed))
     }
 }
 

@@ -55,6 +55,8 @@ pub struct Alter {
     pub(crate) edition: Edition,
     /// Whether it starts so, as those of dumps and backups do.
     pub(crate) is_restored: bool,
+    /// Whether it starts as `UNGRANTED EDITION 1 CREATE` does, so that nobody gets default privileges on what it creates.
+    pub(crate) is_ungranted: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -144,6 +146,7 @@ impl Alter {
             user: None,
             edition: Edition::CURRENT,
             is_restored: false,
+            is_ungranted: false,
         }
     }
 

@@ -5,6 +5,7 @@ use std::fmt;
 use datafusion::common::ScalarValue;
 use repr::Time;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Statement, is_word, parameter_index, parse_standard, select_all};
 use crate::{Error, Result, SqlState, ast};
@@ -34,6 +35,9 @@ pub enum After {
 }
 
 /// The last complete time that a subscriber has. With an origin, its text is a *token*. Without, it is a bare time.
+///
+/// A token is `cluster.check-names-time`. Its check comes early, so that no token which is cut short passes for one without.
+/// Those are from an earlier release, or are put together from an origin and a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResumePoint {
     pub origin: Option<ReadOrigin>,
@@ -45,6 +49,8 @@ pub struct ResumePoint {
 pub struct ReadOrigin {
     pub cluster: u128,
     pub names_at: Time,
+    /// Whether they were a query's, which leaves out the rows whose counts are negative.
+    pub is_query: bool,
 }
 
 impl After {
@@ -73,7 +79,10 @@ impl ResumePoint {
                 Some((origin, time)) => (Some(ReadOrigin::parse(origin)?), time),
                 None => (None, text),
             };
-            Some(Self { origin, time: Time(time.parse().ok()?) })
+            let time = Time(time.parse().ok()?);
+            origin
+                .is_none_or(|origin| !text.contains('.') || origin.token(time) == text)
+                .then_some(Self { origin, time })
         };
         point().ok_or_else(|| {
             Error::new(
@@ -91,14 +100,18 @@ impl ResumePoint {
 }
 
 impl ReadOrigin {
-    pub fn parse(text: &str) -> Option<Self> {
+    fn parse(text: &str) -> Option<Self> {
         let (cluster, time) = text.split_once('-')?;
-        Some(Self { cluster: u128::from_str_radix(cluster, 16).ok()?, names_at: Time(time.parse().ok()?) })
+        let (cluster, check) = cluster.split_once('.').unwrap_or((cluster, ""));
+        let (cluster, names_at) = (u128::from_str_radix(cluster, 16).ok()?, Time(time.parse().ok()?));
+        Some(Self { cluster, names_at, is_query: check.starts_with('q') })
     }
 
     /// What a subscriber that has all of `time` resumes by.
     pub fn token(self, time: Time) -> String {
-        format!("{self}-{}", time.0)
+        let kind = if self.is_query { "q" } else { "" };
+        let check = xxh3_64(format!("{kind}{self}-{time}", time = time.0).as_bytes()) as u32;
+        format!("{:x}.{kind}{check:08x}-{}-{}", self.cluster, self.names_at.0, time.0)
     }
 }
 

@@ -59,7 +59,8 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
         Contents {
             relations: definitions,
             version,
-            numbers: producers,
+            time,
+            numbers: Some(producers),
             event_times,
             keeps_producers: false,
             identity,

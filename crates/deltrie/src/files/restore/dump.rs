@@ -51,10 +51,18 @@ pub async fn run(
         remark!("This dump has no producers' numbers, so producers must not send again what it holds");
     }
     let identity = xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes());
-    let numbers = producers.unwrap_or_default();
     let restored = restore(
         cluster,
-        Contents { relations, version, numbers, event_times, keeps_producers, identity, source: Source::Dump(dir) },
+        Contents {
+            relations,
+            version,
+            time,
+            numbers: producers,
+            event_times,
+            keeps_producers,
+            identity,
+            source: Source::Dump(dir),
+        },
     )
     .await?;
     restored.finish(&mut cluster.client(0)).await?;

@@ -5,12 +5,25 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 
+use super::is_held_back;
+use crate::files::current_time;
+
 pub const PRODUCERS_FAILED: &str = "cannot restore the producers";
 
 /// Those that have no number get the dump's.
 pub async fn hold_back(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
     let found = set_numbers(client, numbers, false).await;
     found.and_then(|found| check_numbers(numbers, &found, true)).context(PRODUCERS_FAILED)
+}
+
+/// The last numbers of those that have saved a batch after `time`. One that a dump of that time lacks is ahead of it.
+pub async fn later_producers(client: &mut Client, time: u64) -> Result<BTreeMap<String, u64>> {
+    let now = current_time(client).await?;
+    match client.producers_after(time, now).await {
+        // The run that holds them back has looked.
+        Err(error) if is_held_back(&error) => Ok(BTreeMap::new()),
+        producers => producers.context(PRODUCERS_FAILED),
+    }
 }
 
 /// Even if a producer `may_be_ahead` of the dump, that is only by batches that this cluster has applied itself.

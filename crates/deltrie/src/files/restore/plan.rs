@@ -20,6 +20,8 @@ pub struct Step {
     pub is_run: bool,
     /// How a cluster will show it once it is created.
     shown: Option<String>,
+    /// If it is a view that emits closed windows, the name of their table, which nobody else can then write to.
+    pub closes: Option<String>,
     /// Set if it will not be as it was.
     pub flaw: Option<Flaw>,
 }
@@ -59,6 +61,8 @@ pub fn plan(mut definitions: Vec<Definition>, version: repr::Version, source: Op
         {
             catalog = larger;
             step.shown = Some(catalog.statement_of(id));
+            let view = catalog.by_id(id).filter(|it| !it.is_table());
+            step.closes = view.and_then(|view| Some(catalog.companion_of(view)?.name.clone()));
             if step.definition.precedes_tables() {
                 surroundings = Surroundings(Arc::new(catalog.clone()));
             }
@@ -75,6 +79,7 @@ impl Step {
             is_run: definition.is_some(),
             definition: definition.unwrap_or_else(|| saved.clone()),
             shown: None,
+            closes: None,
             flaw: Some(Flaw { why, statement: saved.statement(), lacks }),
         };
         if let Some(backup::Unproved { why, bare }) = &saved.unproved {
@@ -84,7 +89,7 @@ impl Step {
         }
         let mut rows = Rows { source, has_failed: false };
         let Err(why) = try_out(&saved, catalog).and_then(|()| rows.check(&saved, catalog)) else {
-            return Self { definition: saved, is_run: true, shown: None, flaw: None };
+            return Self { definition: saved, is_run: true, shown: None, closes: None, flaw: None };
         };
         let why = format!("{why:#}");
         let salvage = |usable: &mut dyn FnMut(&Definition) -> bool| {
@@ -96,7 +101,9 @@ impl Step {
         match salvage(&mut |candidate| rows.check(candidate, catalog).is_ok()) {
             Some(salvaged) if !rows.has_failed => flawed(Some(with_sql(&salvaged.sql)), why, salvaged.lacks),
             // The rows are at fault, which loading them will show.
-            _ if try_out(&saved, catalog).is_ok() => Self { definition: saved, is_run: true, shown: None, flaw: None },
+            _ if try_out(&saved, catalog).is_ok() => {
+                Self { definition: saved, is_run: true, shown: None, closes: None, flaw: None }
+            }
             _ if let Some(salvaged) = salvage(&mut |_| true) => {
                 flawed(Some(with_sql(&salvaged.sql)), why, salvaged.lacks)
             }

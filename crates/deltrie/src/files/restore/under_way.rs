@@ -32,19 +32,41 @@ impl LastBegun {
         self.0.value.is_some_and(|number| number % 2 == 0)
     }
 
+    /// Fails if another restore has begun since this was read, and has not ended. Of two that begin at once, one goes on.
     pub async fn begin(&mut self, client: &mut Client, identity: u128) -> Result<()> {
+        let latest = Self::read(client).await?;
+        let is_news = latest.0.value != self.0.value && latest.is_other_than(identity);
+        ensure!(!is_news || !is_under_way(client).await?, another_under_way());
+        *self = latest;
         let recording = async {
-            if self.0.value != Some(number_of(identity)) {
-                self.0.write(client, number_of(identity)).await?;
-            }
-            set_numbers(client, &[(MARK.to_owned(), 1)].into(), false).await.map(drop)
+            set_numbers(client, &[(MARK.to_owned(), 1)].into(), false).await?;
+            self.0.write(client, number_of(identity)).await
         };
-        recording.await.context("cannot record that the restore has begun")
+        recording.await.context("cannot record that the restore has begun")?;
+        ensure!(!self.is_other_than(identity), another_under_way());
+        Ok(())
     }
 
     pub async fn note_tables(&mut self, client: &mut Client, identity: u128) -> Result<()> {
-        self.0.write(client, number_of(identity) - 1).await.context("cannot record that the restore has its tables")
+        *self = Self::read(client).await?;
+        self.require(identity)?;
+        self.0.write(client, number_of(identity) - 1).await.context("cannot record that the restore has its tables")?;
+        self.require(identity)
     }
+
+    /// Only the last to have begun may end what is under way.
+    pub fn require(&self, identity: u128) -> Result<()> {
+        ensure!(!self.is_other_than(identity), "the restore of another dump or backup has begun, and has taken over");
+        Ok(())
+    }
+}
+
+pub(super) fn another_under_way() -> String {
+    format!(
+        "the restore of another dump or backup has not finished, so nothing was restored. Let it finish, or run that \
+         again. To give it up, DROP PRODUCER {}",
+        spelled(MARK)
+    )
 }
 
 fn number_of(identity: u128) -> u64 {
