@@ -1,16 +1,16 @@
 //! Gives a source's tables the names, columns and keys that the upstream's have now, whatever system that is.
 //!
-//! Names change at once, which no view notices. Anything else gives a table a successor, which nobody sees while the source
-//! writes to it. Successors take their places in the tick that publishes those writes. So a column never shows with values that it
-//! did not have upstream.
+//! Any change but of a name gives a table a successor, which nobody sees while the source writes to it. Successors take their
+//! places in the tick that publishes those writes, and only then do tables and columns get their new names. So a name never shows
+//! with values that it did not have upstream.
 
 use std::sync::Arc;
 
 use repr::RelationId;
 use session::rewrite::{Filling, Successors};
 use sql::{
-    Alter, Catalog, Connector, ConstraintKind, Error, QualifiedName, Relation, Result, SqlState, SqlType, Unsettled,
-    quote_identifier, quote_literal,
+    Alter, Altered, Catalog, Connector, ConstraintKind, Error, Relation, Result, SearchPath, SqlState, SqlType,
+    Unsettled, Zone, quote_identifier, quote_literal,
 };
 
 use crate::statements::parse_change;
@@ -26,9 +26,20 @@ pub struct Target {
     pub columns: Vec<TargetColumn>,
     /// Positions among those.
     pub key: Vec<usize>,
+    /// Unless its rows are to expire as they have.
+    pub expiry: Option<NewExpiry>,
+    /// Labels that the upstream no longer has, each after the name of our enum.
+    pub lost_labels: Vec<(String, String)>,
+}
+
+pub struct NewExpiry {
+    /// `None` if no row is to expire.
+    pub sql: Option<String>,
+    pub zone: Zone,
 }
 
 pub struct TargetColumn {
+    /// What it is called until it is published: as in our table, or by a name that this lacks.
     pub name: String,
     /// Its position in our table, unless it is new.
     pub was: Option<usize>,
@@ -39,23 +50,8 @@ pub struct TargetColumn {
 }
 
 impl Target {
-    /// Renames and lengthens the columns that stay, and fails if the rest could not be done.
+    /// Lengthens the columns that stay, and fails if the rest could not be done.
     pub fn begin(&self, catalog: &mut Catalog) -> Result<()> {
-        for (column, position) in self.columns.iter().filter_map(|column| Some((column, column.was?))) {
-            let table = current(catalog, self.table)?;
-            let mut rename = |old: &str, new: &str| {
-                alter(catalog, &table, &format!("RENAME COLUMN {} TO {}", quote_identifier(old), quote_identifier(new)))
-            };
-            let name = table.schema.field(position).name();
-            if *name != column.name {
-                let is_taken = |name: &str| table.schema.index_of(name).is_ok();
-                if is_taken(&column.name) {
-                    let is_wanted = |name: &str| self.columns.iter().any(|it| it.name == name);
-                    rename(&column.name, &aside(&column.name, |name| is_taken(name) || is_wanted(name)))?;
-                }
-                rename(name, &column.name)?;
-            }
-        }
         for column in &self.columns {
             self.in_place(catalog, column)?.into_iter().for_each(|changed| *catalog = changed);
         }
@@ -79,7 +75,7 @@ impl Target {
     }
 
     /// What is left to do after [`Self::begin`].
-    fn statement(&self, catalog: &Catalog) -> Result<Option<Alter>> {
+    pub fn statement(&self, catalog: &Catalog) -> Result<Option<Alter>> {
         let table = current(catalog, self.table)?;
         // A new column can only come last.
         if !self.columns.iter().map(|column| column.was.unwrap_or(usize::MAX)).is_sorted() {
@@ -88,6 +84,7 @@ impl Target {
         let name = |position: usize| quote_identifier(table.schema.field(position).name());
         let stays = |position: &usize| self.columns.iter().any(|column| column.was == Some(*position));
         let mut actions = Vec::new();
+        actions.extend((self.expiry.is_some() && table.expiry.is_some()).then(|| "RESET (expires_at)".to_owned()));
         let primary = table.constraints().iter().find(|it| it.kind == ConstraintKind::PrimaryKey);
         let old_key = primary.and(table.layout.as_ref()).map_or(&[][..], |layout| &layout.key);
         let has_other_key = !self.key.iter().map(|&at| self.columns[at].was).eq(old_key.iter().copied().map(Some));
@@ -95,8 +92,6 @@ impl Target {
             actions.push(format!("DROP CONSTRAINT {}", quote_identifier(&primary.name)));
             actions.extend(old_key.iter().copied().filter(stays).map(|at| format!("ALTER {} DROP NOT NULL", name(at))));
         }
-        let dropped = (0..table.schema.fields().len()).filter(|position| !stays(position));
-        actions.extend(dropped.map(|position| format!("DROP COLUMN {}", name(position))));
         for column in &self.columns {
             let (name, Some(new_type)) = (quote_identifier(&column.name), &column.new_type) else { continue };
             if self.in_place(catalog, column)?.is_some() {
@@ -108,49 +103,51 @@ impl Target {
                 None => format!("ADD COLUMN {name} {new_type} DEFAULT {older_value}"),
             });
         }
+        // Not sooner, since none of the old ones may stay.
+        let dropped = (0..table.schema.fields().len()).filter(|position| !stays(position));
+        actions.extend(dropped.map(|position| format!("DROP COLUMN {}", name(position))));
         if has_other_key && !self.key.is_empty() {
             let names = Vec::from_iter(self.key.iter().map(|&at| quote_identifier(&self.columns[at].name)));
             actions.push(format!("ADD PRIMARY KEY ({})", names.join(", ")));
         }
+        let expiry = self.expiry.as_ref().and_then(|it| it.sql.as_deref());
+        actions.extend(expiry.map(|sql| format!("SET (expires_at = {})", quote_literal(sql))));
         let text = format!("ALTER TABLE {} {}", table.qualified.sql(), actions.join(", "));
-        (!actions.is_empty()).then(|| parse_change(&text)).transpose()
+        let statement = (!actions.is_empty()).then(|| parse_change(&text)).transpose()?;
+        Ok(match &self.expiry {
+            Some(NewExpiry { zone, .. }) => statement.map(|it| it.within(zone, &SearchPath::DEFAULT)),
+            None => statement,
+        })
     }
 }
 
-/// Gives each table the first of its `wanted` names that is free, if any. A stopped table makes way.
-pub fn rename_tables(catalog: &mut Catalog, source: &Connector, wanted: &[(RelationId, [String; 2])]) {
-    let holder = |catalog: &Catalog, name: &str| {
-        catalog.relation(&QualifiedName::new(&source.name, name).to_string()).ok().cloned()
-    };
-    let rename = |catalog: &mut Catalog, table: &Relation, name: &str| {
-        alter(catalog, table, &format!("RENAME TO {}", quote_identifier(name)))
-    };
-    for (done, (table, names)) in wanted.iter().enumerate() {
-        let makes_way = |it: &Relation| {
-            source.why_stopped(it.lineage).is_some() || wanted[done..].iter().any(|(other, _)| *other == it.lineage)
+/// Gives the columns of `table` these `names`, in their order.
+pub fn rename_columns(catalog: &mut Catalog, table: RelationId, names: &[&str]) -> Result<()> {
+    for (position, wanted) in names.iter().enumerate() {
+        let table = current(catalog, table)?;
+        let Some(name) = table.schema.fields().get(position).map(|it| it.name()).filter(|it| it != wanted) else {
+            continue;
         };
-        let take = |name: &String| {
-            let mut trial = catalog.clone();
-            if let Some(other) = holder(catalog, name).filter(|it| makes_way(it)) {
-                rename(&mut trial, &other, &aside(name, |name| holder(catalog, name).is_some())).ok()?;
-            }
-            let table = current(&trial, *table).ok()?;
-            rename(&mut trial, &table, name).ok().map(|()| trial)
+        let mut rename = |old: &str, new: &str| {
+            alter(catalog, &table, &format!("RENAME COLUMN {} TO {}", quote_identifier(old), quote_identifier(new)))
         };
-        if let Some(renamed) = names.iter().find_map(take) {
-            *catalog = renamed;
+        let is_taken = |name: &str| table.schema.index_of(name).is_ok();
+        if is_taken(wanted) {
+            rename(wanted, &aside(wanted, |name| is_taken(name) || names.contains(&name)))?;
         }
+        rename(name, wanted)?;
     }
+    Ok(())
 }
 
 /// For what must give up `name`.
-fn aside(name: &str, is_taken: impl Fn(&str) -> bool) -> String {
+pub fn aside(name: &str, is_taken: impl Fn(&str) -> bool) -> String {
     // A name has at most 63 bytes.
     let stem = &name[..name.floor_char_boundary(48)];
     (1..).map(|number| format!("{stem}_former_{number}")).find(|name| !is_taken(name)).unwrap_or_default()
 }
 
-fn alter(catalog: &mut Catalog, table: &Relation, action: &str) -> Result<()> {
+pub fn alter(catalog: &mut Catalog, table: &Relation, action: &str) -> Result<()> {
     let altered = catalog.follow(&parse_change(&format!("ALTER TABLE {} {action}", table.qualified.sql()))?)?;
     altered.catalog.into_iter().for_each(|changed| *catalog = changed);
     Ok(())
@@ -167,30 +164,43 @@ pub fn unsettle<'a>(source: &'a mut Connector, table: RelationId, why: &str) -> 
 
 /// The next versions of some tables, and of all that is made from them. Dropping it gives them up.
 #[derive(Default)]
-pub struct Migration(Option<Successors>);
+pub struct Migration {
+    successors: Option<Successors>,
+    /// Those of all its targets.
+    lost_labels: Vec<(String, String)>,
+}
 
 impl Migration {
     /// Stages, fills and builds them. Each of the `targets` has [begun](Target::begin).
     pub async fn prepare(task: &Task, targets: Vec<(Target, Filling)>) -> Result<Self> {
         let (catalog, mut statements) = (task.node.known_catalog(), Vec::new());
+        let mut migration = Self::default();
         for (target, filling) in targets {
             statements.extend(target.statement(&catalog)?.map(|statement| (statement, filling)));
+            migration.lost_labels.extend(target.lost_labels);
         }
-        if statements.is_empty() {
-            return Ok(Self(None));
+        migration.lost_labels.sort_unstable();
+        migration.lost_labels.dedup();
+        if !statements.is_empty() {
+            let run = |catalog: &Catalog, statement: &Alter| migration.run(catalog, statement);
+            migration.successors = Some(task.frontend.prepare_successors(statements, run, task.permission()).await?);
         }
-        task.frontend.prepare_successors(statements, Catalog::follow, task.permission()).await.map(Some).map(Self)
+        Ok(migration)
+    }
+
+    fn run(&self, catalog: &Catalog, statement: &Alter) -> Result<Altered> {
+        catalog.follow_without(statement, &self.lost_labels)
     }
 
     /// The version of `table` to write to.
     pub fn version(&self, catalog: &Catalog, table: RelationId) -> Result<Arc<Relation>> {
-        let successor = self.0.iter().flat_map(Successors::tables).find(|it| it.lineage == table);
+        let successor = self.successors.iter().flat_map(Successors::tables).find(|it| it.lineage == table);
         successor.cloned().map_or_else(|| current(catalog, table), Ok)
     }
 
     /// `catalog` with each in the place of the present version.
     pub fn switch(&self, catalog: Catalog) -> Result<Catalog> {
-        let Some(successors) = &self.0 else { return Ok(catalog) };
-        successors.switch(catalog, Catalog::follow)
+        let Some(successors) = &self.successors else { return Ok(catalog) };
+        successors.switch(catalog, |catalog, statement| self.run(catalog, statement))
     }
 }

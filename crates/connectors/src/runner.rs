@@ -100,7 +100,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
                 let kept = earlier.remove(&key).filter(|old| old.settings == settings && !old.task.is_finished());
                 let start = || {
                     node.tasks().add(connector.id, index);
-                    let task = frontend.sql_runtime.spawn(keep_trying(frontend.clone(), connector.id, index));
+                    let task = frontend.sql_runtime.spawn(run_task(frontend.clone(), connector.clone(), index));
                     Running { node: node.clone(), key, settings, task }
                 };
                 running.insert(key, kept.unwrap_or_else(start));
@@ -110,6 +110,14 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
 }
 
 /// Ends once the connector is paused, altered or gone.
+async fn run_task(frontend: Arc<Frontend>, connector: Arc<Connector>, index: u32) {
+    let is_watched = (connector.object(), connector.system) == (ConnectorObject::Source, System::Postgres);
+    tokio::select! {
+        () = keep_trying(frontend.clone(), connector.id, index) => {}
+        _ = crate::postgres::source::watch(&frontend.node, connector.id), if is_watched => {}
+    }
+}
+
 async fn keep_trying(frontend: Arc<Frontend>, id: u64, index: u32) {
     let node = &frontend.node;
     let (mut pause, mut last_message) = (MIN_RETRY_PAUSE, String::new());

@@ -30,6 +30,8 @@ pub struct TaskReport {
     /// `None` if it had caught up.
     pub behind_since: Option<SystemTime>,
     pub reported: Instant,
+    /// How often it has found itself up to date, or further than before. Only a PostgreSQL source counts that.
+    pub steps: u64,
 }
 
 #[derive(Default)]
@@ -39,7 +41,7 @@ impl Tasks {
     /// Lists a task that is starting.
     pub fn add(&self, connector: u64, index: u32) {
         let status = TaskStatus { connector, index, state: "starting".to_owned(), ..TaskStatus::default() };
-        let report = TaskReport { status, behind_since: Some(SystemTime::now()), reported: Instant::now() };
+        let report = TaskReport { status, behind_since: Some(SystemTime::now()), reported: Instant::now(), steps: 0 };
         self.0.lock().insert((connector, index), report);
     }
 
@@ -54,6 +56,11 @@ impl Tasks {
         }
     }
 
+    /// As [`TaskReport::steps`].
+    pub fn steps(&self, connector: u64, index: u32) -> u64 {
+        self.0.lock().get(&(connector, index)).map_or(0, |report| report.steps)
+    }
+
     /// Whether it is stalled, or its last attempt has failed and no other has got anywhere since.
     pub fn is_failing(&self, connector: u64, index: u32) -> bool {
         self.0
@@ -63,7 +70,7 @@ impl Tasks {
     }
 
     pub(crate) fn statuses(&self) -> Vec<TaskStatus> {
-        let current = |TaskReport { status, behind_since, reported }: &TaskReport| {
+        let current = |TaskReport { status, behind_since, reported, .. }: &TaskReport| {
             let mut status = status.clone();
             let mut lag = behind_since.and_then(|since| since.elapsed().ok()).unwrap_or_default();
             if reported.elapsed() >= MAX_SILENCE && status.error.is_none() {

@@ -48,7 +48,11 @@ impl Frontend {
 }
 
 fn without_values(error: Error) -> Error {
-    Error { message: "an expression or a constraint fails for a row that this user may not read".to_owned(), ..error }
+    let message = match error.sqlstate.as_str() {
+        "55000" if !error.quoted.is_empty() => "a table that this user may not read no longer follows its upstream",
+        _ => "an expression or a constraint fails for a row that this user may not read",
+    };
+    Error { message: message.to_owned(), ..error }
         .with_hint("A user with SELECT on the tables that it reads is told why.")
 }
 

@@ -146,9 +146,9 @@ impl Connector {
         if let Unreadable::Stopped(why) = self.unreadable.get(&table)? { Some(why) } else { None }
     }
 
-    /// Whether `table` stays at an old commit of the upstream.
+    /// Whether `table` stays at an old commit of the upstream, or is about to get other rows in place of its own.
     pub fn stands_still(&self, table: RelationId) -> bool {
-        self.is_behind || self.unsettled.get(&table).is_some_and(|it| it.is_behind)
+        self.is_behind || self.unsettled.contains_key(&table)
     }
 
     /// The note that gives a sink these `columns`.
@@ -275,7 +275,8 @@ impl Catalog {
             let name = &relation.name;
             return Err(match why.filter(|why| is_unreadable(why)) {
                 None => continue,
-                Some(Unreadable::Stopped(why)) => why.clone(),
+                // The reason may be a value that the table can't hold.
+                Some(Unreadable::Stopped(why)) => Error { quoted: vec![relation.lineage], ..why.clone() },
                 Some(Unreadable::Loading) => Error::new(NOT_READY, format!("table \"{name}\" waits for its snapshot"))
                     .with_hint("system.sources says how far its source has come."),
                 Some(Unreadable::Before(loaded)) => Error::new(

@@ -1,15 +1,23 @@
-//! Keeps the retraction of a row that has already been swept from leaving a negative one, in a table without a key.
+//! Keeps rows that have been swept from coming back with a copy, and their retractions from leaving negative ones.
 //!
-//! Such a write is staged. No sweep runs meanwhile, so only a row that has expired by then can be missing.
+//! A retraction from a table without a key is staged. No sweep runs meanwhile, so only a row that has expired by then can be missing.
 
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use node::{Signs, StagedWrite};
+use repr::Time;
 use sql::{Kind, Relation, Result, Scan, Source};
 
 use crate::sink::diffs;
+
+/// The `copied` rows that had not expired by `time`.
+pub fn leave_out(table: &Relation, copied: RecordBatch, time: Time) -> Result<RecordBatch> {
+    let Some(expiry) = &table.expiry else { return Ok(copied) };
+    let stays = BooleanArray::from_iter(expiry.has_passed(&copied, time)?.iter().map(|has| Some(has != Some(true))));
+    Ok(filter_record_batch(&copied, &stays)?)
+}
 
 pub fn may_leave_negative((table, signed): &(Arc<Relation>, RecordBatch)) -> bool {
     table.kind == Kind::Table && table.expiry.is_some() && diffs(signed).iter().any(|diff| *diff < 0)

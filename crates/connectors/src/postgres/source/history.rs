@@ -4,14 +4,21 @@
 //! not. But its slot has gone back too, so the log from there to our position is read again, and must end in the commit that we
 //! saw last. Each position carries a fingerprint of that commit. After a snapshot, or if that commit is far back, it names instead
 //! a place since which there has been none.
+//!
+//! A migration changes our tables with no such commit, so the log must be proved to be ours up to the last one too. And a restored
+//! server gives out the ids of tables and columns again. Those are trusted only while it has run without a break since a proof.
 
 use node::Position;
 use pgwire_replication::Lsn;
-use sql::{Error, Result, SqlState};
+use sql::{Connector, Error, Result, SqlState};
 
 use super::replication::Replication;
 use super::upstream::{in_time, lsn};
 
+/// The note that names the [run](super::upstream::Upstream::run) of the server in which our tables were last proved to be its own.
+pub const RUN: &str = "run";
+/// The note with a place in the log after all that migrations have shown here.
+pub const MIGRATED: &str = "migrated";
 const ANY_TIMELINE: &str = "any";
 /// In place of a time, which always has its highest bit set.
 const NO_COMMIT: u32 = 1;
@@ -60,6 +67,17 @@ pub fn position(at: Lsn, last: Commit) -> Position {
     let (distance, time, digest) = u32::try_from(at.0 - last.end.0)
         .map_or((u32::MAX, NO_COMMIT, None), |distance| (distance, last.time, last.whole_time));
     Position { offset: at.0, fingerprint: u64::from(distance) << 32 | u64::from(time), digest }
+}
+
+/// Notes that our tables show what a job has found in the catalog, or in a snapshot, before `until`.
+pub fn note_migration(source: &mut Connector, until: Lsn) {
+    if until > last_migration(source) {
+        source.notes.insert(MIGRATED.to_owned(), until.to_string());
+    }
+}
+
+pub fn last_migration(source: &Connector) -> Lsn {
+    source.notes.get(MIGRATED).and_then(|noted| lsn(noted).ok()).unwrap_or_default()
 }
 
 /// Names a server's history, as a source's notes keep it: its system identifier and its timeline. Also gives the end of its log.

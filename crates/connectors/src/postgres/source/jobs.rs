@@ -6,17 +6,21 @@
 //!
 //! In the end the stream goes back to where the job has ended, and publishes its tables with a position. A job leaves nothing
 //! that lasts before that. So after a failure at any step, the tables are as they were, and the unsettled ones are copied.
+//!
+//! The upstream has few connections and senders, and a copy takes some of each. So it first waits for one of a few *lanes*.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use futures::future::select_all;
 use node::PositionClaim;
 use pgwire_replication::Lsn;
 use repr::RelationId;
 use session::rewrite::Filling;
 use sql::{Catalog, Connector, Error, Result, SqlState};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,9 +29,10 @@ use super::events::{Events, Request};
 use super::pgoutput::Oid;
 use super::refit::{Prepared, Refit, Start};
 use super::review::{self, Known};
-use super::tables::{Followed, has_its_name};
+use super::shape::Shape;
+use super::tables::Followed;
 use super::upstream::{Upstream, in_time, slot_name};
-use super::{snapshot, stream};
+use super::{names, snapshot, stream};
 use crate::migration::{COPY_FAILED, current, unsettle};
 use crate::postgres::connect::Server;
 use crate::task::Task;
@@ -36,12 +41,16 @@ use crate::task::Task;
 const PATIENCE: Duration = Duration::from_millis(750);
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
+/// So many are for the copies that wait for the upstream's open transactions, and as many for the others.
+const LANES: usize = 2;
 
 struct Job {
     /// Its tables, with the shapes that they had when it began, or are to get.
     tables: Vec<Followed>,
     /// Those that stay with the stream meanwhile, each with the shape that it had.
     going_on: Vec<Refit>,
+    /// Whether it has nothing to copy or to build, and so is always worth waiting for.
+    is_prompt: bool,
     hold: Hold,
     outcome: AbortOnDropHandle<Result<Prepared>>,
 }
@@ -79,7 +88,10 @@ pub struct Jobs {
     running: Vec<Job>,
     position: Arc<AtomicU64>,
     confirmed: Lsn,
-    /// The published tables that are ours, or that can't be.
+    lanes: Arc<[Mutex<()>; 2 * LANES]>,
+    /// The published tables that can't be ours as they are.
+    left_out: HashSet<Oid>,
+    /// Those that are ours.
     considered: HashSet<Oid>,
     /// Our tables at that time.
     considered_beside: Vec<RelationId>,
@@ -130,7 +142,8 @@ impl Jobs {
             let before = self.running.len();
             self.begin(on).await?;
             if self.running.len() > before {
-                while !self.running.last().is_some_and(|job| job.outcome.is_finished()) && Instant::now() < deadline {
+                let is_awaited = |job: &Job| !job.outcome.is_finished() && (job.is_prompt || Instant::now() < deadline);
+                while self.running.last().is_some_and(is_awaited) {
                     sleep(POLL_PERIOD).await;
                 }
             }
@@ -161,30 +174,30 @@ impl Jobs {
         let known = Vec::from_iter(free.iter().map(|table| Known { table, is_saved: true }));
         let findings = review::compare(task, upstream, claim, &known, &Vec::from_iter(&busy)).await?;
         findings.lost.iter().for_each(|table| self.cancel(*table));
+        self.settle_names(on, &findings).await?;
 
-        let (mut migrated, mut renamed) = (Vec::new(), Vec::new());
+        let mut migrated = Vec::new();
         for table in Followed::running(task)?.into_iter().filter(|it| !self.has(it.relation.lineage)) {
             let Some(later) = findings.shapes.get(&table.shape.oid).cloned() else { continue };
-            let refit = Refit { table, later, is_same_table: true };
-            // A migration that was given up has left its names here, though the upstream may have taken them back since.
-            let ours = &refit.table.relation;
+            // An earlier release left the names of a migration that it gave up, though the upstream may have taken them back.
+            let ours = &table.relation;
             let has_other_columns =
-                !ours.schema.fields().iter().map(|it| it.name()).eq(refit.later.columns.iter().map(|it| &it.name));
-            let is_trusted = !source.unsettled.contains_key(&ours.lineage) && !findings.lost.contains(&refit.later.oid);
-            if findings.migrated.contains(&refit.later.oid) || has_other_columns && is_trusted {
-                migrated.push(refit);
-            } else if !has_its_name(&task.node.known_catalog(), ours, &refit.later) {
-                renamed.push(refit);
+                !ours.schema.fields().iter().map(|it| it.name()).eq(later.columns.iter().map(|it| &it.name));
+            let is_trusted = !source.unsettled.contains_key(&ours.lineage) && !findings.lost.contains(&later.oid);
+            if findings.migrated.contains(&later.oid) || has_other_columns && is_trusted {
+                migrated.push(Refit { table, later });
             }
         }
-        if !migrated.is_empty() || !renamed.is_empty() {
+        // Rows that have expired by one rule may not have by the other.
+        let has_new_expiry = |refit: &mut Refit| refit.target(&source).is_ok_and(|it| it.expiry.is_some());
+        let expiring = Vec::from_iter(migrated.extract_if(.., has_new_expiry).map(|refit| refit.table));
+        if !expiring.is_empty() {
+            let loss = Loss::Reload("other columns have the names that expires_at uses".to_owned());
+            review::lose(task, claim, &expiring, &loss).await?;
+        }
+        if !migrated.is_empty() {
             claim.confirm().await?;
-            let all = [&migrated[..], &renamed].concat();
-            let begin = |catalog: &mut Catalog, source: &mut Connector| {
-                Refit::rename_all(catalog, source, &all)?;
-                Refit::begin_all(catalog, source, &migrated)
-            };
-            task.alter(begin).await?;
+            task.alter(|catalog, source| Refit::begin_all(catalog, source, &migrated)).await?;
         }
         self.add_newcomers(on, &findings.members).await?;
 
@@ -203,7 +216,7 @@ impl Jobs {
                 let why = &source.unsettled[&table.relation.lineage].why;
                 tracing::info!(source = source.name, "{why}, so its table takes a new snapshot");
             }
-            self.spawn(on, tables.clone(), Vec::new(), async move |helper| helper.copy(&tables).await);
+            self.spawn(on, tables.clone(), Vec::new(), false, async move |helper| helper.copy(&tables).await);
         }
         migrated.retain(|refit| source.why_stopped(refit.table.relation.lineage).is_none());
         if !migrated.is_empty() {
@@ -212,9 +225,11 @@ impl Jobs {
                 refit.table.relation = current(&catalog, refit.table.relation.lineage)?;
             }
             let tables = migrated.iter().map(|refit| refit.table.clone()).collect();
-            let going_on = migrated.iter().filter(|refit| refit.goes_on(&source.name)).cloned().collect();
+            let going_on = migrated.iter().filter(|refit| refit.goes_on(source)).cloned().collect();
+            let statement = |refit: &Refit| refit.target(source)?.statement(&catalog);
+            let is_prompt = migrated.iter().all(|refit| matches!(statement(refit), Ok(None)));
             let since = Lsn(self.position.load(SeqCst));
-            self.spawn(on, tables, going_on, async move |helper| {
+            self.spawn(on, tables, going_on, is_prompt, async move |helper| {
                 let carried = Prepared::new(&helper.task, migrated, Filling::Carried(reading));
                 let start = Start { since, seen: None, until };
                 helper.with_missed_log(since, async { Ok(Prepared { start, ..carried.await? }) }).await
@@ -223,29 +238,57 @@ impl Jobs {
         Ok(())
     }
 
-    /// Makes a table for each published one that has none.
+    /// Lets a dropped table's views follow one that is renamed into its place, and hands out the names that have become free.
+    async fn settle_names(&mut self, on: &Worker<'_>, findings: &review::Findings) -> Result<()> {
+        let members = &findings.members;
+        let readable = Vec::from_iter(findings.shapes.values().filter(|it| members.get(&it.oid) == Some(&true)));
+        let settle = |catalog: &mut Catalog, source: &mut Connector| {
+            let freed = Followed::make_way(catalog, source, &readable, |id| members.contains_key(&id))?;
+            Ok::<_, Error>((freed, names::rename_tables(catalog, source, &[])?))
+        };
+        let mut trial = Catalog::clone(&on.task.node.known_catalog());
+        let mut source = Connector::clone(on.task.current(&trial)?);
+        let (freed, has_renamed) = settle(&mut trial, &mut source)?;
+        if freed.is_empty() && !has_renamed {
+            return Ok(());
+        }
+        freed.into_iter().for_each(|table| self.cancel(table));
+        on.claim.confirm().await?;
+        on.task.alter(|catalog, source| settle(catalog, source).map(drop)).await
+    }
+
+    /// Makes a table for each published one that has none. One that can't be made, as for lack of columns, stays a newcomer.
     pub async fn add_newcomers(&mut self, on: &Worker<'_>, members: &review::Members) -> Result<()> {
         let Worker { task, upstream, claim, .. } = on;
         let catalog = task.node.known_catalog();
-        let ours =
-            HashSet::<_>::from_iter(Followed::all(&catalog, task.current(&catalog)?)?.iter().map(|it| it.shape.oid));
+        let source = task.current(&catalog)?;
+        let ours = HashSet::<_>::from_iter(Followed::all(&catalog, source)?.iter().map(|it| it.shape.oid));
         let new = Vec::from_iter(members.iter().filter(|(id, may)| **may && !ours.contains(id)).map(|(id, _)| *id));
-        if !new.is_empty() {
-            let shapes = upstream.shapes(&new).await?;
+        let mut shapes = if new.is_empty() { Vec::new() } else { upstream.shapes(&new).await? };
+        let with = |catalog: &Catalog, source: &Connector, shape: &Shape| {
+            let mut trial = (catalog.clone(), source.clone());
+            Followed::add(&mut trial.0, &mut trial.1, shape, members).map(|_| trial)
+        };
+        let earlier = std::mem::take(&mut self.left_out);
+        shapes.retain(|shape| {
+            let Err(error) = with(&catalog, source, shape) else { return true };
+            if !earlier.contains(&shape.oid) {
+                tracing::warn!(source = source.name, %error, "a published table is left out");
+            }
+            self.left_out.insert(shape.oid);
+            false
+        });
+        if !shapes.is_empty() {
             claim.confirm().await?;
             let add = |catalog: &mut Catalog, source: &mut Connector| {
                 for shape in &shapes {
-                    let mut trial = (catalog.clone(), source.clone());
-                    match Followed::add(&mut trial.0, &mut trial.1, shape, members) {
-                        Ok(_) => (*catalog, *source) = trial,
-                        Err(error) => tracing::warn!(source = source.name, %error, "a published table is left out"),
-                    }
+                    with(catalog, source, shape).into_iter().for_each(|added| (*catalog, *source) = added);
                 }
                 Ok(())
             };
             task.alter(add).await?;
         }
-        self.considered = ours.into_iter().chain(new).collect();
+        self.considered = ours.into_iter().chain(shapes.iter().map(|shape| shape.oid)).collect();
         self.considered_beside = task.current(&task.node.known_catalog())?.tables().to_vec();
         Ok(())
     }
@@ -255,14 +298,15 @@ impl Jobs {
         on: &Worker,
         tables: Vec<Followed>,
         going_on: Vec<Refit>,
+        is_prompt: bool,
         work: impl FnOnce(Helper) -> F,
     ) {
         let hold = Hold { position: self.position.clone(), held: Arc::default() };
         hold.renew();
-        let helper =
-            Helper { task: on.task.fork(), server: on.server.clone(), claim: on.claim.clone(), hold: hold.clone() };
+        let (server, claim, lanes) = (on.server.clone(), on.claim.clone(), self.lanes.clone());
+        let helper = Helper { task: on.task.fork(), server, claim, hold: hold.clone(), lanes };
         let outcome = AbortOnDropHandle::new(tokio::spawn(Box::pin(work(helper))));
-        self.running.push(Job { tables, going_on, hold, outcome });
+        self.running.push(Job { tables, going_on, is_prompt, hold, outcome });
     }
 
     /// No later position is written until this has committed, so no reader sees a table fall behind the others.
@@ -311,6 +355,7 @@ struct Helper {
     server: Server,
     claim: PositionClaim,
     hold: Hold,
+    lanes: Arc<[Mutex<()>; 2 * LANES]>,
 }
 
 impl Helper {
@@ -318,14 +363,19 @@ impl Helper {
     async fn copy(&self, group: &[Followed]) -> Result<Prepared> {
         let tables = &Vec::from_iter(group.iter().map(|it| it.relation.lineage));
         let [mut pause, max_pause] = RETRY_PAUSES;
+        let first = if group.iter().any(|table| table.shape.needs_slot()) { 0 } else { LANES };
         loop {
+            self.hold.release();
+            let (taken, lane, _) = select_all(self.lanes[first..][..LANES].iter().map(|it| Box::pin(it.lock()))).await;
             let since = self.hold.renew();
-            let copied = Box::pin(snapshot::copy_some(&self.task, &self.server, &self.claim, tables, since));
+            let Self { task, server, claim, .. } = self;
+            let copied = Box::pin(snapshot::copy_some(task, server, claim, tables, since, first + lane));
             let error = match self.with_missed_log(since, copied).await {
                 Ok(prepared) => return Ok(prepared),
                 Err(error) => self.task.options.scrub(error),
             };
             self.hold.release();
+            drop(taken);
             tracing::warn!(source = self.task.connector.name, %error, "the copy of a table has failed");
             self.claim.confirm().await?;
             let why = format!("{COPY_FAILED}: {}", error.in_full());
@@ -348,7 +398,7 @@ impl Helper {
 
     /// If `prepare` takes long, its tables are also given the log `since` that position, so that little is left for the stream.
     async fn with_missed_log(&self, since: Lsn, prepare: impl Future<Output = Result<Prepared>>) -> Result<Prepared> {
-        let Self { task, server, claim, hold } = self;
+        let Self { task, server, claim, hold, .. } = self;
         let mut prepare = std::pin::pin!(prepare);
         tokio::select! {
             prepared = &mut prepare => return prepared,

@@ -15,6 +15,7 @@ mod gaps;
 mod history;
 mod jobs;
 mod layouts;
+mod names;
 mod pgoutput;
 mod refit;
 mod replication;
@@ -27,13 +28,16 @@ mod stream;
 mod tables;
 mod upstream;
 mod verify;
+mod watch;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use node::PositionWriter;
 use repr::RelationId;
-use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, WrittenName, quote_identifier};
+use sql::{
+    Catalog, Connector, Error, PUBLIC, QualifiedName, Result, SqlState, Unreadable, WrittenName, quote_identifier,
+};
 
 use super::connect::Server;
 use crate::kinds::{Checked, New};
@@ -47,6 +51,7 @@ pub(crate) use tables::note_stored_as_text;
 use tables::{EXPIRES_AT, Followed};
 use upstream::{NOT_READY, Upstream, slot_name};
 pub(crate) use verify::verify;
+pub(crate) use watch::watch;
 
 /// The note that names the upstream's history.
 const HISTORY: &str = "history";
@@ -82,7 +87,9 @@ pub async fn check(new: &New) -> Result<Checked> {
     for (shape, filter) in tables {
         if new.existing.is_none() {
             shape.gap_in_log().map_or(Ok(()), |why| Err(cannot_follow(&shape, Error::new(NOT_READY, why))))?;
-            any_expires |= tables::create_table(&mut trial, "public", &shape, expires_at, &new.zone)?.expiry.is_some();
+            let name = names::free_name(&trial, PUBLIC, &shape).unwrap_or_else(|| shape.name.clone());
+            let name = QualifiedName::new(PUBLIC, &name);
+            any_expires |= tables::create_table(&mut trial, &name, &shape, expires_at, &new.zone)?.expiry.is_some();
         }
         check_is_readable(&upstream, &shape, filter.as_deref()).await?;
     }

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use node::{Position, PositionWriter, StagedWrite};
 use pgwire_replication::Lsn;
 use session::rewrite::Filling;
-use sql::{Catalog, Connector, Result, SqlType};
+use sql::{Catalog, Connector, PUBLIC, QualifiedName, Relation, Result, SqlType};
 
-use super::filter;
 use super::pgoutput::{Oid, Xid};
-use super::shape::Shape;
-use super::tables::{Followed, add_enum, add_enums, has_its_name, is_about_a_value, stored_as_text, table_names};
+use super::shape::{Column, Shape};
+use super::tables::{Followed, add_enum, add_enums, create_table, expires_at, is_about_a_value, stored_as_text, zone};
 use super::upstream::Horizon;
-use crate::migration::{Migration, Target, TargetColumn, current, rename_tables};
+use super::{filter, history, names};
+use crate::migration::{Migration, NewExpiry, Target, TargetColumn, aside, current, rename_columns};
 use crate::task::{Task, changed_to};
 
 /// One of our tables, and the shape that it is to get.
@@ -21,71 +21,142 @@ use crate::task::{Task, changed_to};
 pub struct Refit {
     pub table: Followed,
     pub later: Shape,
-    /// Whether both shapes are of one upstream table, so that a column is known by its number.
-    pub is_same_table: bool,
 }
 
 impl Refit {
-    pub fn target(&self, schema: &str) -> Target {
-        let (known, key) = (&self.table.shape.columns, self.later.key());
-        let columns = self.later.columns.iter().enumerate().map(|(position, new)| {
-            let was = known.iter().position(|old| match self.is_same_table {
-                true => old.number == new.number,
-                false => old.name == new.name,
-            });
-            let keeps_type = was.is_some_and(|was| known[was].can_hold(new));
-            let new_type = (!keeps_type).then(|| new.our_type(schema, key.contains(&position)));
-            TargetColumn { name: new.name.clone(), was, new_type, older_value: new.missing.clone() }
-        });
-        Target { table: self.table.relation.lineage, columns: columns.collect(), key }
+    pub fn target(&self, source: &Connector) -> Result<Target> {
+        let (ours, key) = (&self.table.relation, self.later.key());
+        let is_ours = |name: &str| ours.schema.index_of(name).is_ok();
+        let (mut columns, mut lost_labels) = (Vec::<TargetColumn>::new(), Vec::new());
+        for (position, (new, was)) in self.later.columns.iter().zip(self.former_positions()).enumerate() {
+            let is_taken = |name: &str| {
+                is_ours(name)
+                    || self.later.columns.iter().any(|it| it.name == name)
+                    || columns.iter().any(|it| it.name == name)
+            };
+            let name = match was {
+                Some(was) => ours.schema.field(was).name().clone(),
+                None if is_ours(&new.name) => aside(&new.name, is_taken),
+                None => new.name.clone(),
+            };
+            let kept = was.filter(|&was| self.table.shape.columns[was].can_hold(new));
+            let mut new_type = kept.is_none().then(|| new.our_type(&source.name, key.contains(&position)));
+            if let Some((was, held)) = kept.and_then(|was| Some((was, self.held_enum(was)?))) {
+                for label in self.lost_labels(&self.table.shape.columns[was], new) {
+                    lost_labels.push((held.clone(), label));
+                    // Only a successor can leave views behind.
+                    let is_array = SqlType::of_field(ours.schema.field(was)).item().is_some();
+                    new_type = Some(format!("{held}{}", if is_array { "[]" } else { "" }));
+                }
+            }
+            columns.push(TargetColumn { name, was, new_type, older_value: new.missing.clone() });
+        }
+        let expiry = self.new_expiry(source, &columns)?;
+        Ok(Target { table: ours.lineage, columns, key, expiry, lost_labels })
     }
 
-    /// Whether the stream can write to its table while the job runs.
-    pub fn goes_on(&self, schema: &str) -> bool {
-        self.target(schema).only_adds_to(&self.table.relation)
+    /// Where our table has each of the later columns.
+    fn former_positions(&self) -> Vec<Option<usize>> {
+        let known = &self.table.shape.columns;
+        if self.table.shape.shares_ids_with(&self.later) {
+            return self.later.columns.iter().map(|new| known.iter().position(|it| it.number == new.number)).collect();
+        }
+        // No column can move to the right. From the first that would have to, all are new.
+        let mut next = 0;
+        let position = |new: &Column| {
+            let was = known.iter().position(|old| old.name == new.name).filter(|was| *was >= next);
+            next = was.map_or(usize::MAX, |was| was + 1);
+            was
+        };
+        self.later.columns.iter().map(position).collect()
     }
 
-    /// Gives the tables of `refits` their new names and labels. One that can't get the rest is stopped.
+    /// The name, in SQL, of the enum that our column at `position` has. It keeps that when the upstream renames its own.
+    fn held_enum(&self, position: usize) -> Option<String> {
+        let held = SqlType::of_field(self.table.relation.schema.field(position));
+        Some(held.item().unwrap_or(&held).as_enum()?.name.clone())
+    }
+
+    /// Those that are gone, or have left their names to others.
+    fn lost_labels(&self, old: &Column, new: &Column) -> Vec<String> {
+        let has_ids = self.table.shape.shares_ids_with(&self.later);
+        let is_lost = |(id, label): &&(Oid, String)| match new.labels().iter().find(|it| has_ids && it.0 == *id) {
+            Some((_, now)) => now != label,
+            None => new.labels().iter().all(|(_, other)| other != label),
+        };
+        old.labels().iter().filter(is_lost).map(|(_, label)| label.clone()).collect()
+    }
+
+    /// `expires_at` goes by the names that the upstream has now, as it would for a new table. `None` if that changes nothing.
+    fn new_expiry(&self, source: &Connector, columns: &[TargetColumn]) -> Result<Option<NewExpiry>> {
+        let Some(option) = expires_at(source)? else { return Ok(None) };
+        let (ours, zone, mut trial) = (&self.table.relation, zone(source)?, Catalog::default());
+        let fresh = match create_table(&mut trial, &QualifiedName::new(PUBLIC, "t"), &self.later, Some(option), &zone) {
+            Err(_) if ours.expiry.is_none() => return Ok(None),
+            fresh => fresh?,
+        };
+        let used = |table: &Relation| {
+            let positions = 0..table.schema.fields().len();
+            let used = positions.filter(|&at| table.expiry.as_ref().is_some_and(|it| it.uses(at)));
+            Vec::from_iter(used.map(|at| (Some(at), table.schema.field(at).name().clone())))
+        };
+        let wanted = used(&fresh).into_iter().map(|(at, name)| (at.and_then(|at| columns[at].was), name));
+        if wanted.eq(used(ours)) {
+            return Ok(None);
+        }
+        rename_columns(&mut trial, fresh.lineage, &Vec::from_iter(columns.iter().map(|it| it.name.as_str())))?;
+        Ok(Some(NewExpiry { sql: current(&trial, fresh.lineage)?.expiry.as_ref().map(|it| it.sql.clone()), zone }))
+    }
+
+    /// Whether the stream can write to its table while the job runs. No name may then show what another has upstream.
+    pub fn goes_on(&self, source: &Connector) -> bool {
+        let (ours, later) = (&self.table.relation, &self.later);
+        let is_anothers =
+            |(position, new): (usize, &Column)| ours.schema.index_of(&new.name).is_ok_and(|at| at != position);
+        self.table.shape.sql_name() == later.sql_name()
+            && !later.columns.iter().enumerate().any(is_anothers)
+            && self.target(source).is_ok_and(|target| target.only_adds_to(ours))
+    }
+
+    /// Gives the tables of `refits` their new labels and lengths. One that can't get the rest is stopped.
     pub fn begin_all(catalog: &mut Catalog, source: &mut Connector, refits: &[Self]) -> Result<()> {
         for refit in refits {
             let mut trial = catalog.clone();
             let begun = add_enums(&mut trial, &source.name, &refit.later)
-                .and_then(|()| refit.add_labels(&mut trial, &source.name))
-                .and_then(|()| refit.target(&source.name).begin(&mut trial));
+                .and_then(|()| refit.add_labels(&mut trial))
+                .and_then(|()| refit.target(source)?.begin(&mut trial));
             match (refit.later.flaw(), begun) {
-                (Some(why), _) => refit.table.stop(source, &why),
+                (Some(why), _) => refit.stop(source, &why)?,
                 (None, Ok(())) => *catalog = trial,
-                (None, Err(error)) if is_about_a_value(&error) => refit.table.stop(source, &error.message),
+                (None, Err(error)) if is_about_a_value(&error) => refit.stop(source, &error.message)?,
                 (None, Err(error)) => return Err(error),
             }
-        }
-        Self::rename_all(catalog, source, refits)
-    }
-
-    /// A column keeps its enum here when the upstream renames that, and must still get the new labels.
-    fn add_labels(&self, catalog: &mut Catalog, schema: &str) -> Result<()> {
-        for (column, target) in self.later.columns.iter().zip(self.target(schema).columns) {
-            let (Some(upstream), Some(was), None) = (&column.enum_type, target.was, target.new_type) else { continue };
-            let held = SqlType::of_field(self.table.relation.schema.field(was));
-            let Some(held) = held.item().unwrap_or(&held).as_enum() else { continue };
-            let ours =
-                catalog.objects().find(|it| it.is_type() && it.name.sql() == held.name).map(|it| it.name.clone());
-            ours.map_or(Ok(()), |name| add_enum(catalog, &name, upstream))?;
         }
         Ok(())
     }
 
-    /// Gives only the tables themselves their new names.
-    pub fn rename_all(catalog: &mut Catalog, source: &mut Connector, refits: &[Self]) -> Result<()> {
-        let (all, mut wanted) = (Followed::all(catalog, source)?, Vec::new());
-        for Self { table, later, .. } in refits {
-            let (ours, names) = (current(catalog, table.relation.lineage)?, table_names(later));
-            if !has_its_name(catalog, &ours, later) {
-                wanted.push((ours.lineage, names));
-            }
+    /// Our table then stands for the later one, which would otherwise be taken for a newcomer again and again.
+    fn stop(&self, source: &mut Connector, why: &str) -> Result<()> {
+        let mut table = self.table.clone();
+        if !table.shape.shares_ids_with(&self.later) {
+            table.shape.forget_ids();
+            table.shape.oid = self.later.oid;
         }
-        rename_tables(catalog, source, &wanted);
-        Followed::save_all(catalog, source, all)
+        (table.shape.schema, table.shape.name) = (self.later.schema.clone(), self.later.name.clone());
+        table.stop(source, why);
+        table.save(source)
+    }
+
+    fn add_labels(&self, catalog: &mut Catalog) -> Result<()> {
+        for (column, was) in self.later.columns.iter().zip(self.former_positions()) {
+            let kept = was.filter(|&was| self.table.shape.columns[was].can_hold(column));
+            let Some((upstream, held)) = column.enum_type.as_ref().zip(kept.and_then(|was| self.held_enum(was))) else {
+                continue;
+            };
+            let ours = catalog.objects().find(|it| it.is_type() && it.name.sql() == held).map(|it| it.name.clone());
+            ours.map_or(Ok(()), |name| add_enum(catalog, &name, upstream))?;
+        }
+        Ok(())
     }
 }
 
@@ -134,13 +205,13 @@ impl Prepared {
     pub async fn new(task: &Task, mut refits: Vec<Refit>, filling: Filling) -> Result<Self> {
         let source = task.current(&task.node.known_catalog())?.clone();
         refits.retain(|refit| source.why_stopped(refit.table.relation.lineage).is_none());
-        let targets = refits.iter().map(|refit| (refit.target(&source.name), filling.clone())).collect();
+        let targets = Result::<_>::from_iter(refits.iter().map(|refit| Ok((refit.target(&source)?, filling.clone()))))?;
         let mut prepared = Self { migration: Migration::prepare(task, targets).await?, ..Self::default() };
         let catalog = task.node.known_catalog();
         for refit in refits {
             let relation = prepared.migration.version(&catalog, refit.table.relation.lineage)?;
             if matches!(filling, Filling::Carried(_)) {
-                let is_live = relation.id == refit.table.relation.id && refit.goes_on(&source.name);
+                let is_live = relation.id == refit.table.relation.id && refit.goes_on(&source);
                 prepared.never_behind.extend(is_live.then_some(refit.later.oid));
                 prepared.former.push(refit.table.shape);
             }
@@ -161,7 +232,7 @@ impl Prepared {
         source.notes.extend(self.filters.clone());
     }
 
-    /// Publishes `staged` at `position`, with these tables, and with what `note` does to the source.
+    /// Publishes `staged` at `position`, with these tables under their new names, and with what `note` does to the source.
     pub async fn publish(
         self,
         task: &Task,
@@ -176,15 +247,20 @@ impl Prepared {
             if self.tables.is_empty() {
                 return catalog.with_connector(source).map(changed_to);
             }
-            let catalog = self.migration.switch(catalog.clone())?;
+            let before = Followed::all(catalog, &source)?;
+            let mut catalog = self.migration.switch(catalog.clone())?;
             for Followed { relation, shape } in &self.tables {
+                let names = Vec::from_iter(shape.columns.iter().map(|column| column.name.as_str()));
+                rename_columns(&mut catalog, relation.lineage, &names)?;
                 let table = Followed { relation: current(&catalog, relation.lineage)?, shape: shape.clone() };
                 table.save(&mut source)?;
                 self.refused.get(&shape.oid).into_iter().for_each(|why| table.stop(&mut source, why));
                 source.unsettled.remove(&relation.lineage);
             }
             self.note_filters(&mut source);
+            names::rename_tables(&mut catalog, &mut source, &before)?;
             source.stored_as_text = stored_as_text(&catalog, &source)?;
+            history::note_migration(&mut source, self.start.until);
             catalog.with_connector(source).map(changed_to)
         };
         if writer.committed().is_none_or(|(committed, _)| committed.offset < position.offset) {

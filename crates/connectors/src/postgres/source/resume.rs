@@ -37,7 +37,9 @@ pub async fn open(
     let is_standby = upstream.is_standby().await?;
     let mut probe = Replication::connect(server).await?;
     let (history, end) = history::identify(&mut probe).await?;
-    let known = task.current(&task.node.known_catalog())?.notes.get(HISTORY).cloned().unwrap_or_default();
+    let (source, run) = (task.current(&task.node.known_catalog())?.clone(), upstream.run().await?);
+    let known = source.notes.get(HISTORY).cloned().unwrap_or_default();
+    let has_restarted = source.notes.get(history::RUN) != Some(&run);
     if end < at && is_standby {
         return Err(Error::new(NOT_READY, format!("the PostgreSQL standby has yet to reach the position {at}")).into());
     } else if end < at || !history::continues(&mut probe, &known, &history, at).await? {
@@ -62,6 +64,7 @@ pub async fn open(
     let last = Commit::before(position);
     let mut log = Log::start(task, server, upstream, confirmed, confirmed).await?;
     let replayed = if confirmed < at { upstream.while_alive(log.skip_to(at)).await } else { Ok(None) };
+    let proved = replayed.iter().flatten().map(|commit| commit.end).fold(confirmed, Lsn::max);
     // The slot was confirmed only to places in our log, so the server has that log at least so far.
     let is_ours = match replayed {
         Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(last.is(replayed)),
@@ -72,16 +75,18 @@ pub async fn open(
     if is_ours == Some(false) {
         return Err(restored(task));
     }
+    let is_proved = is_ours.is_some() && (!has_restarted || proved >= history::last_migration(&source));
     let history = history::to_remember(&history, is_standby);
-    if history != known || task.connector.is_from_backup {
+    if history != known || task.connector.is_from_backup || has_restarted && is_proved {
         let adopt = |_: &mut _, source: &mut sql::Connector| {
             source.notes.insert(HISTORY.to_owned(), history.clone());
+            source.notes.extend(is_proved.then(|| (history::RUN.to_owned(), run.clone())));
             source.is_from_backup = false;
             Ok(())
         };
         task.alter(adopt).await?;
     }
-    if is_ours.is_none() {
+    if !is_proved {
         return Err(review::reload(
             task,
             &writer.held_claim(),

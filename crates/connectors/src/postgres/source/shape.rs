@@ -124,6 +124,9 @@ pub struct Column {
     /// Whether DDL can change how its values are printed, other than through `enum_type`.
     #[serde(default)]
     pub has_alterable_type: bool,
+    /// Whether its collation takes different texts for equal, as one that ignores case does.
+    #[serde(default)]
+    pub has_loose_collation: bool,
     /// It changes with any `ALTER` of the column.
     pub version: String,
     /// Its value in the rows that are older than it, until the table is rewritten.
@@ -211,6 +214,18 @@ impl Shape {
         }
     }
 
+    /// Leaves only names to tell by. No table has the id 0, and no column of a table's own has a negative number.
+    pub fn forget_ids(&mut self) {
+        self.oid = 0;
+        let numbers = self.columns.iter_mut().map(|column| &mut column.number).chain(&mut self.key);
+        numbers.for_each(|number| *number = -number.abs());
+    }
+
+    /// Whether `later` is of the same table, so that a column is known by its number.
+    pub fn shares_ids_with(&self, later: &Self) -> bool {
+        self.oid == later.oid && self.columns.iter().all(|column| column.number > 0)
+    }
+
     /// Has its next copy wait for the transactions that are open, as if its publication had been altered.
     pub fn require_slot(&mut self) {
         self.version.clear();
@@ -239,6 +254,9 @@ impl Column {
     /// Whether the column that we made for this one can hold the values of `other`. A shape without facts is of a release that
     /// made text of some domains.
     pub fn can_hold(&self, other: &Self) -> bool {
+        if self.has_loose_collation != other.has_loose_collation {
+            return false;
+        }
         self.portable_type() == other.portable_type() && (self.type_name.is_none() || self.type_name == other.type_name)
             || self.facts.is_none()
                 && (self.type_oid, self.modifier) == (other.type_oid, other.modifier)
@@ -253,6 +271,9 @@ impl Column {
 
     /// The closest type that our tables accept, which in the end is one that is only stored. Text would compare wrongly.
     fn sql_type(&self, is_key: bool) -> String {
+        if self.has_loose_collation {
+            return self.stored_type();
+        }
         let ours = Type::from_oid(self.base().oid).and_then(|known| pg_types::sql_type(&known));
         let declared = self.base().declared.clone().filter(|name| ours.is_some() || name == "citext");
         // A plain CHAR has the length 1.

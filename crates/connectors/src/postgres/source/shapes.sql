@@ -130,6 +130,7 @@ SELECT json_build_object(
             'enum_type', base.enum_type,
             'names_objects', base.names_objects,
             'has_alterable_type', base.is_alterable,
+            'has_loose_collation', EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
             'facts', hashtextextended(base.facts || attribute.facts::text, 0),
             'core_facts', hashtextextended(concat(
                 CASE WHEN a.atttypid <> ALL ('{text, varchar}'::regtype[]) THEN base.facts END,

@@ -14,9 +14,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use node::{PositionClaim, PositionWriter, StagedWrite};
 use pgwire_replication::Lsn;
-use repr::RelationId;
+use repr::{RelationId, Time};
 use session::rewrite::Filling;
-use sql::{Catalog, Connector, Error, Result, SqlState, quote_identifier, quote_literal};
+use sql::{Catalog, Connector, Error, Result, Source, SqlState, quote_identifier, quote_literal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
@@ -29,13 +29,15 @@ use super::rows::Rows;
 use super::shape::{Column, Shape};
 use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
-use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
+use super::{HISTORY, Replication, expired, history, snapshot_connections, stage_part};
 use crate::postgres::connect::{Server, describe};
 use crate::task::{Failure, Progress, Task};
 
 /// A table is cut into pieces of so many pages, which is 16 MiB.
 const PAGES_A_PIECE: i64 = 2048;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '10s'";
+/// What a [`select`] fails with once its table has another name.
+const NO_SUCH_NAME: [&str; 3] = ["3F000", "42704", "42P01"];
 const WRITES_AT_ONCE: usize = 4;
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
 
@@ -97,8 +99,9 @@ async fn copy_all(
     let slot = slot_name(task.connector.id);
     keep_log(&outside, &slot).await?;
     let mut dead = DeadRows::noted(&task.connector);
+    let began = task.node.read(None).await?.time();
     let (start, history, published) = loop {
-        let (start, history) = share_snapshot(server, &connections).await?;
+        let (start, history) = share_snapshot(server, &connections, &lane_slot(task, 0)).await?;
         let published = first.published().await?;
         let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
         let now = dead.count_again(&outside, &shapes).await?;
@@ -109,10 +112,17 @@ async fn copy_all(
         }
         try_join_all(connections.iter().map(|connection| connection.execute("ROLLBACK"))).await?;
     };
-    let is_same_database =
-        task.connector.notes.get(HISTORY).is_some_and(|it| it.split(' ').next() == history.split(' ').next());
-    let claim = &writer.held_claim();
-    let copying = Copying { task, claim, outside: &outside, published: &published, is_same_database, chosen: None };
+    let (claim, run) = (&writer.held_claim(), outside.run().await?);
+    let make_ready = |catalog: &mut Catalog, source: &mut Connector| {
+        if source.notes.get(history::RUN) != Some(&run) {
+            Followed::forget_ids(catalog, source)?;
+        }
+        let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
+        Followed::make_way(catalog, source, &shapes, |id| shapes.iter().any(|it| it.oid == id)).map(drop)
+    };
+    claim.confirm().await?;
+    task.alter(make_ready).await?;
+    let copying = Copying { task, claim, outside: &outside, published: &published, began, chosen: None };
     let mut prepared = copying.run(connections, counts).await?;
     let staged = prepared.staged.take().ok_or_else(|| Error::internal("a snapshot has not been staged"))?;
     // Only this connection can tell that the roots were left alone meanwhile. If they weren't, the first review excuses no row.
@@ -123,8 +133,8 @@ async fn copy_all(
     let quiet_since = outside.quiet_since(&slot, start).await.ok().flatten().unwrap_or(start);
     outside.advance_slot(&slot, start).await?;
     let note = |source: &mut Connector| {
-        source.notes.insert(HISTORY.to_owned(), history.clone());
-        source.notes.retain(|name, _| !name.starts_with(filter::NOTE_PREFIX));
+        source.notes.extend([(HISTORY.to_owned(), history.clone()), (history::RUN.to_owned(), run.clone())]);
+        source.notes.retain(|name, _| !name.starts_with(filter::NOTE_PREFIX) && name != history::MIGRATED);
         dead.save(source)
     };
     Ok(prepared.publish(task, writer, history::position(start, Commit::any_before(quiet_since)), &staged, note).await?)
@@ -140,7 +150,9 @@ pub async fn copy_some(
     claim: &PositionClaim,
     chosen: &[RelationId],
     since: Lsn,
+    lane: usize,
 ) -> Result<Prepared> {
+    let began = task.node.read(None).await?.time();
     let connect = |_| Upstream::connect(server, &task.options);
     let mut connections = try_join_all((0..snapshot_connections(&task.options)? + 1).map(connect)).await?;
     let outside = connections.pop().ok_or_else(|| Error::internal("there is no connection"))?;
@@ -151,7 +163,7 @@ pub async fn copy_some(
         let mut needs_slot = tables.iter().any(|table| table.shape.needs_slot()) || outside.is_standby().await?;
         let (start, published) = loop {
             let start = match needs_slot {
-                true => Start::at(share_snapshot(server, &connections).await?.0),
+                true => Start::at(share_snapshot(server, &connections, &lane_slot(task, lane)).await?.0),
                 false => share_present(&connections, &outside, since).await?,
             };
             let (members, published) = (connections[0].members().await?, connections[0].published().await?);
@@ -165,7 +177,7 @@ pub async fn copy_some(
             needs_slot = true;
         };
         let (outside, published) = (&outside, &published[..]);
-        let copying = Copying { task, claim, outside, published, is_same_database: true, chosen: Some(chosen) };
+        let copying = Copying { task, claim, outside, published, began, chosen: Some(chosen) };
         Ok(Prepared { start, ..copying.run(connections, &Arc::default()).await? })
     };
     outside.while_alive(copy).await
@@ -179,8 +191,8 @@ struct Copying<'a> {
     outside: &'a Upstream,
     /// As the snapshot has them.
     published: &'a [Published],
-    /// One that was restored from a dump has other ids.
-    is_same_database: bool,
+    /// A time before the snapshot. Rows that had expired by then are left out.
+    began: Time,
     /// `None` stands for all that are published.
     chosen: Option<&'a [RelationId]>,
 }
@@ -214,7 +226,7 @@ impl Copying<'_> {
         let ids = Vec::from_iter(tables.iter().map(|table| table.relation.id));
         let staged = task.node.stage(&ids, task.permission()).await?;
         try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
-        let refusals = copy_pieces(connections, pieces, tables, &staged, counts).await?;
+        let refusals = copy_pieces(connections, pieces, tables, &staged, self.began, counts).await?;
         check_printed_alike(outside, &published).await?;
         let refused = refusals.into_iter().map(|(table, why)| (tables[table].shape.oid, why.message)).collect();
         Ok(Prepared { staged: Some(staged), refused, ..prepared })
@@ -227,12 +239,10 @@ impl Copying<'_> {
         all.sort_by_key(|table| source.why_stopped(table.relation.lineage).is_some());
         let mut free = Vec::from_iter(self.published.iter().map(|(shape, _)| shape));
         let mut take = |is_it: &dyn Fn(&Shape) -> bool| free.iter().position(|it| is_it(it)).map(|at| free.remove(at));
-        let same =
-            Vec::from_iter(all.iter().map(|table| take(&|it| self.is_same_database && it.oid == table.shape.oid)));
+        let same = Vec::from_iter(all.iter().map(|table| take(&|it| it.oid == table.shape.oid)));
         let pairs = all.into_iter().zip(same).map(|(table, same)| {
             let later = same.or_else(|| take(&|it| (&it.schema, &it.name) == (&table.shape.schema, &table.shape.name)));
-            let refit =
-                later.map(|it| Refit { table: table.clone(), later: it.clone(), is_same_table: same.is_some() });
+            let refit = later.map(|it| Refit { table: table.clone(), later: it.clone() });
             (table, refit)
         });
         let is_chosen = |table: &Followed| {
@@ -274,12 +284,18 @@ async fn keep_log(upstream: &Upstream, slot: &str) -> Result<()> {
     upstream.create_slot(slot).await
 }
 
+/// The temporary slot of the copy in a [lane](super::jobs), so that each ends what its last one has left.
+fn lane_slot(task: &Task, lane: usize) -> String {
+    format!("deltrie_snapshot_{:016x}_{lane}", task.connector.id)
+}
+
 /// Begins a transaction on each connection, all with one snapshot. Gives its place in the log, and the name of that log.
-async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Lsn, String)> {
+async fn share_snapshot(server: &Server, connections: &[Upstream], slot: &str) -> Result<(Lsn, String)> {
+    // A sender that waits for the open transactions does not notice that its connection has been closed.
+    connections[0].release_slot(slot).await?;
     let is_standby = connections[0].is_standby().await?;
     let mut replication = Replication::connect(server).await?;
     let (history, _) = history::identify(&mut replication).await?;
-    let slot = format!("deltrie_snapshot_{:016x}", rand::random::<u64>());
     let create = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
     let answer = replication.command(&create).await?;
     let text = |column: usize| {
@@ -302,8 +318,9 @@ async fn share_present(connections: &[Upstream], outside: &Upstream, since: Lsn)
 
 /// Either of those. A standby does not say which transactions its snapshots see.
 pub async fn share_since(server: &Server, connections: &[Upstream], outside: &Upstream, since: Lsn) -> Result<Start> {
+    let slot = format!("deltrie_snapshot_{:016x}", rand::random::<u64>());
     match outside.is_standby().await? {
-        true => Ok(Start::at(share_snapshot(server, connections).await?.0)),
+        true => Ok(Start::at(share_snapshot(server, connections, &slot).await?.0)),
         false => share_present(connections, outside, since).await,
     }
 }
@@ -351,10 +368,16 @@ fn altered_meanwhile(table: &Shape) -> Error {
 }
 
 /// The published rows and columns. It ends in a condition.
+///
+/// No lock keeps a schema from being renamed, and a name is looked up in the catalog as it is now. So the statement asks for a
+/// setting that does not exist, and fails, if the name has passed to another table. The planner does away with that otherwise.
 pub fn select(shape: &Shape, filter: Option<&str>) -> String {
     let columns = Vec::from_iter(shape.columns.iter().map(|column| quote_identifier(&column.name))).join(", ");
     let only = if shape.is_partitioned { "" } else { "ONLY " };
-    format!("SELECT {columns} FROM {only}{} WHERE ({})", shape.sql_name(), filter.unwrap_or("true"))
+    let (name, id, filter) = (shape.sql_name(), shape.oid, filter.unwrap_or("true"));
+    let is_it = format!("{}::regclass = '{id}'::regclass", quote_literal(&name));
+    let guard = format!("CASE WHEN {is_it} THEN true ELSE current_setting('deltrie.table_was_renamed')::bool END");
+    format!("SELECT {columns} FROM {only}{name} WHERE {guard} AND ({filter})")
 }
 
 /// Statements that together copy each row once. A range of pages applies to each of a table's partitions.
@@ -380,6 +403,7 @@ async fn copy_pieces(
     pieces: VecDeque<Piece>,
     tables: &[Followed],
     staged: &StagedWrite,
+    began: Time,
     counts: &Arc<Counts>,
 ) -> Result<Vec<(usize, Error)>> {
     let (sender, mut parts) = mpsc::channel(1);
@@ -387,6 +411,7 @@ async fn copy_pieces(
         pieces: Arc::new(Mutex::new(pieces)),
         tables: tables.into(),
         part_bytes: staged.part_bytes(),
+        began,
         parts: sender,
         counts: counts.clone(),
     };
@@ -427,6 +452,7 @@ struct Reader {
     pieces: Arc<Mutex<VecDeque<Piece>>>,
     tables: Arc<[Followed]>,
     part_bytes: usize,
+    began: Time,
     parts: mpsc::Sender<Part>,
     counts: Arc<Counts>,
 }
@@ -445,6 +471,9 @@ impl Reader {
                 Err(error) if error.sqlstate.as_str().starts_with("22") => {
                     upstream.execute("ROLLBACK TO s").await?;
                     self.parts.send((table, Err(error))).await.map_err(Error::internal)?;
+                }
+                Err(error) if NO_SUCH_NAME.contains(&error.sqlstate.as_str()) => {
+                    return Err(altered_meanwhile(&self.tables[table].shape));
                 }
                 outcome => outcome?,
             }
@@ -470,7 +499,10 @@ impl Reader {
             return Ok(());
         }
         self.counts.rows.fetch_add(rows.len() as u64, Relaxed);
-        let batch = block_in_place(|| rows.take()).map(|taken| taken.signed);
+        let batch = block_in_place(|| rows.take().and_then(|it| expired::leave_out(&it.table, it.signed, self.began)));
+        if batch.as_ref().is_ok_and(|batch| batch.num_rows() == 0) {
+            return Ok(());
+        }
         self.parts.send((table, batch)).await.map_err(Error::internal)
     }
 }

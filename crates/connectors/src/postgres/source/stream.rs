@@ -292,8 +292,6 @@ impl<'a> Stream<'a> {
     async fn run(&mut self) -> Result<Infallible, End> {
         let Worker { task, claim, .. } = self.on;
         self.review().await?;
-        let is_behind = task.current(&task.node.known_catalog())?.is_behind;
-        self.catch_up = is_behind.then(|| CatchUp::to((self.reviewed.log_end, self.last_review.0)));
         loop {
             tokio::select! {
                 biased;
@@ -429,6 +427,9 @@ impl<'a> Stream<'a> {
         let is_all_sent = self.unsent_since.is_none() && self.pending.is_none();
         let written = if is_all_sent { self.received } else { self.sent.0 };
         let latest = (self.reviewed.log_end, self.last_review.0);
+        if self.on.task.current(&self.on.task.node.known_catalog())?.is_behind {
+            self.catch_up.get_or_insert_with(|| CatchUp::to(latest));
+        }
         if self.catch_up.take_if(|rounds| rounds.is_done(written, latest, Instant::now())).is_none() {
             return Ok(());
         }
@@ -485,6 +486,7 @@ impl<'a> Stream<'a> {
         let progress = Progress { state: "running", position: committed.to_string(), behind_since, records };
         if committed > self.start || behind_since.is_none() {
             self.on.task.report(progress);
+            self.on.task.node.tasks().update(self.on.task.connector.id, 0, |report| report.steps += 1);
         } else {
             self.on.task.report_attempt(progress);
         }

@@ -11,9 +11,11 @@ use sql::{
 };
 
 use super::drift::Loss;
+use super::names;
+use super::pgoutput::Oid;
 use super::review::Members;
 use super::shape::{Enum, Shape};
-use crate::migration::{current, unsettle};
+use crate::migration::{aside, current, unsettle};
 use crate::options::invalid;
 use crate::statements::{apply, parse_change};
 use crate::task::Task;
@@ -48,8 +50,11 @@ impl Followed {
 
     /// Adds a table for `shape` to `source`.
     pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<Self> {
-        let zone = source.notes.get(ZONE).map(|name| Zone::parse(name)).transpose()?.unwrap_or_default();
-        let relation = create_table(catalog, &source.name, shape, expires_at(source)?, &zone)?;
+        // Those that have its names may be about to give them up.
+        let interim = || aside(&shape.name, |name| names::is_taken(catalog, &source.name, name));
+        let name = names::free_name(catalog, &source.name, shape).unwrap_or_else(interim);
+        let name = QualifiedName::new(&source.name, &name);
+        let relation = create_table(catalog, &name, shape, expires_at(source)?, &zone(source)?)?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
         let table = Self { relation, shape: shape.clone() };
@@ -123,6 +128,45 @@ impl Followed {
         stored_as_text(catalog, source).map(|found| source.stored_as_text = found)
     }
 
+    /// Takes the ids out of all shapes, once the upstream may have given them to other tables and columns.
+    pub fn forget_ids(catalog: &Catalog, source: &mut Connector) -> Result<()> {
+        Self::all(catalog, source)?.into_iter().try_for_each(|mut table| {
+            table.shape.forget_ids();
+            table.save(source)
+        })
+    }
+
+    /// An online change of schema fills another table, drops the old one, and gives its name to the new. Views are then to follow
+    /// that, as they would a table that was created under the name. So this drops our table for it, unless that has readers too.
+    /// `published` has the present shapes. Gives the ids of those that are to be added again.
+    pub fn make_way(
+        catalog: &mut Catalog,
+        source: &mut Connector,
+        published: &[&Shape],
+        is_member: impl Fn(Oid) -> bool,
+    ) -> Result<Vec<Oid>> {
+        let (all, mut freed) = (Self::all(catalog, source)?, Vec::new());
+        for left in all.iter().filter(|it| !is_member(it.shape.oid)) {
+            let Some(heir) = published.iter().find(|it| it.sql_name() == left.shape.sql_name()) else { continue };
+            let is_renamed = |it: &&Self| it.shape.oid == heir.oid && it.shape.sql_name() != heir.sql_name();
+            if let Some(shadow) = all.iter().find(is_renamed).filter(|_| !freed.contains(&heir.oid))
+                && left.dropped(catalog, source)?.is_none()
+                && let Some(without) = shadow.dropped(catalog, source)?
+            {
+                (*catalog, *source) = without;
+                freed.push(heir.oid);
+            }
+        }
+        Ok(freed)
+    }
+
+    /// Both without it, unless something is made from it.
+    fn dropped(&self, catalog: &Catalog, source: &Connector) -> Result<Option<(Catalog, Connector)>> {
+        let (mut catalog, mut source) = (catalog.clone(), source.clone());
+        self.drop_or_stop(&mut catalog, &mut source, "it was dropped")?;
+        Ok((!source.tables().contains(&self.relation.lineage)).then_some((catalog, source)))
+    }
+
     /// It only stops if something is made from it.
     pub fn drop_or_stop(&self, catalog: &mut Catalog, source: &mut Connector, why: &str) -> Result<()> {
         self.stop(source, why);
@@ -143,15 +187,46 @@ impl Followed {
     /// Has every read of it fail from now on.
     pub fn stop(&self, source: &mut Connector, why: &str) {
         let (ours, theirs) = (&self.relation, &self.shape);
-        let message = format!("table \"{}\" no longer follows {}.{}: {why}", ours.name, theirs.schema, theirs.name);
         let hint = format!(
             "Once that is mended, ALTER SOURCE {} ADD TABLE {} copies it again. Or, once it is out of the publication, DROP TABLE {}.",
             QualifiedName::new("", &source.name).sql(),
             QualifiedName::new(&theirs.schema, &theirs.name).sql(),
             ours.qualified.sql()
         );
-        source.unsettled.remove(&ours.lineage);
-        source.unreadable.insert(ours.lineage, Unreadable::Stopped(Error::new(TABLE_STOPPED, message).with_hint(hint)));
+        self.stop_with_hint(source, why, hint);
+    }
+
+    fn stop_with_hint(&self, source: &mut Connector, why: &str, hint: String) {
+        let Relation { name, lineage, .. } = &*self.relation;
+        let message = format!("table \"{name}\"{}{why}", self.what_has_stopped());
+        source.unsettled.remove(lineage);
+        source.unreadable.insert(*lineage, Unreadable::Stopped(Error::new(TABLE_STOPPED, message).with_hint(hint)));
+    }
+
+    fn what_has_stopped(&self) -> String {
+        format!(" no longer follows {}.{}: ", self.shape.schema, self.shape.name)
+    }
+
+    /// Makes the errors of the stopped tables fit the names that all have now.
+    pub fn restate_stops(catalog: &Catalog, source: &mut Connector) -> Result<()> {
+        let all = Self::all(catalog, source)?;
+        for table in &all {
+            let Some(message) = source.why_stopped(table.relation.lineage).map(|it| it.message.clone()) else {
+                continue;
+            };
+            let Some((_, why)) = message.split_once(&table.what_has_stopped()) else { continue };
+            let is_heir = |it: &&Self| {
+                it.shape.sql_name() == table.shape.sql_name() && source.why_stopped(it.relation.lineage).is_none()
+            };
+            let Some(heir) = all.iter().find(is_heir) else {
+                table.stop(source, why);
+                continue;
+            };
+            let [heir, own] = [heir, table].map(|it| it.relation.qualified.sql());
+            let hint = format!("Have its views read {heir}, by CREATE OR REPLACE, and then DROP TABLE {own}.");
+            table.stop_with_hint(source, why, hint);
+        }
+        Ok(())
     }
 }
 
@@ -201,28 +276,20 @@ pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
     }
 }
 
-/// A table gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
-pub fn table_names(shape: &Shape) -> [String; 2] {
-    [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)]
-}
-
-/// Whether `ours` is to keep its name. A table of `public` has that before its name only until the plain one is free.
-pub fn has_its_name(catalog: &Catalog, ours: &Relation, shape: &Shape) -> bool {
-    let ([plain, prefixed], QualifiedName { schema, name }) = (table_names(shape), &ours.qualified);
-    let is_taken = || catalog.relation(&QualifiedName::new(schema, &plain).to_string()).is_ok();
-    *name == plain || *name == prefixed && (shape.schema != "public" || is_taken())
+/// The zone in which `expires_at` was written.
+pub fn zone(source: &Connector) -> Result<Zone> {
+    Ok(source.notes.get(ZONE).map(|name| Zone::parse(name)).transpose()?.unwrap_or_default())
 }
 
 /// Its rows expire if it has all the columns that `expires_at` names.
 pub fn create_table(
     catalog: &mut Catalog,
-    schema: &str,
+    name: &QualifiedName,
     shape: &Shape,
     expires_at: Option<&str>,
     zone: &Zone,
 ) -> Result<Arc<Relation>> {
-    let [plain, prefixed] = table_names(shape).map(|name| QualifiedName::new(schema, &name));
-    let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
+    let schema = &name.schema;
     let statement = format!("CREATE TABLE {} {}", name.sql(), shape.definition(schema));
     let expiring = expires_at.map(|text| format!("{statement} WITH ({EXPIRES_AT} = {})", quote_literal(text)));
     let in_zone = |catalog: &mut Catalog, statement: &str| {

@@ -199,24 +199,33 @@ impl Upstream {
         }
     }
 
-    /// Gives a place in the log that is after every commit that can be seen now. With `synchronous_commit` off, one is written
-    /// to the log within three times `wal_writer_delay`.
+    /// Gives a place in the log that is after every commit that can be seen now, and that the log has been flushed to. With
+    /// `synchronous_commit` off, a commit is seen before that. The connection must be in no transaction.
     pub async fn end_of_visible_commits(&self) -> Result<Lsn> {
         let query = "SELECT CASE WHEN pg_is_in_recovery() THEN array_fill(pg_last_wal_replay_lsn(), '{2}') \
-                ELSE ARRAY[pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn()] END::text[], \
-            extract(epoch FROM current_setting('wal_writer_delay')::interval)::float8";
-        let (began, mut inserted) = (Instant::now(), None);
-        loop {
+                ELSE ARRAY[pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn()] END::text[]";
+        let ends = async || {
             let row = self.ask_for_one(query, "").await?;
             let ends: Vec<&str> = row.get(0);
-            let flushed = lsn(ends[0])?;
-            if flushed >= *inserted.get_or_insert(lsn(ends[1])?)
-                || began.elapsed().as_secs_f64() > 3.0 * row.get::<_, f64>(1)
-            {
-                return Ok(flushed);
-            }
-            tokio::time::sleep(POLL_PERIOD).await;
+            Ok::<_, Error>((lsn(ends[0])?, lsn(ends[1])?))
+        };
+        let (began, (mut flushed, inserted)) = (Instant::now(), ends().await?);
+        if flushed < inserted {
+            // The log may end in the records of an open transaction, which only a later commit has flushed. This one is empty.
+            self.ask("SELECT pg_current_xact_id()", "").await?;
         }
+        while flushed < inserted {
+            tokio::time::sleep(POLL_PERIOD.max(began.elapsed() / 16)).await;
+            (flushed, _) = ends().await?;
+        }
+        Ok(flushed)
+    }
+
+    /// Names this database in this run of its server. No restore can happen within one.
+    pub async fn run(&self) -> Result<String> {
+        let query = "SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', oid) \
+            FROM pg_database WHERE datname = current_database()";
+        Ok(self.ask_for_one(query, "").await?.get(0))
     }
 
     /// Ends the other connections that have called this for `source`. A node that was frozen could otherwise create, move or drop
