@@ -54,6 +54,11 @@ groups:
         expr: max by (relation) (deltrie_arrangement_failed) == 1
         labels: {severity: page}
         annotations: {summary: "The view {{ $labels.relation }} has outgrown a node, and can't be read."}
+      - alert: DeltrieViewUnreadable
+        expr: max by (view) (deltrie_view_failed) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The view {{ $labels.view }} can't be read. Reading it says why."}
       # Raise the 0 if your producers often send a retraction before its insertion.
       - alert: DeltrieNegativeRows
         expr: sum by (relation) (deltrie_negative_rows{relation!=""}) > 0

@@ -77,7 +77,7 @@ impl Monitor {
     pub fn troubles(&self, status: &Status) -> Vec<String> {
         let catalog = self.node.known_catalog();
         let views = View::all(&catalog, status.nodes.iter().flat_map(|node| &node.workers));
-        let failed = views.iter().filter(|view| view.state == views::State::Failed);
+        let failed = views.iter().filter(|view| view.has_failed() && view.set_aside.is_none());
         let failed = failed.map(|View { kind, name, .. }| format!("The {kind} {name} has failed. Reading it says why"));
         let set_aside = catalog.set_aside().map(|(name, why)| format!("{name} is set aside: {why}"));
         let stuck = catalog.relations().filter(|view| catalog.closing_failure(view).is_some());
@@ -85,7 +85,7 @@ impl Monitor {
         let mut lines = Vec::from_iter(failed.chain(stuck).chain(set_aside));
         for object in [Source, Sink] {
             for ConnectorRow { name, state, error, .. } in ConnectorRow::all(object, &catalog, &status.nodes) {
-                if !["starting", "snapshotting", "migrating", "running"].contains(&state) {
+                if !["starting", "snapshotting", "running"].contains(&state) {
                     let why = error.map(|error| format!(": {error}")).unwrap_or_default();
                     lines.push(format!("The {} {name} is {state}{why}", object.noun()));
                 }

@@ -75,7 +75,8 @@ const ARRANGEMENT: [Metric<ArrangementStatus>; 8] = [
     ("arrangement_cold_bytes", Gauge, "Stored bytes that are on disk", |part| part.cold_bytes as f64),
 ];
 
-const VIEW: [Metric<View>; 4] = [
+const VIEW: [Metric<View>; 5] = [
+    ("view_failed", Gauge, "1 while it can't be read", |view| u8::from(view.has_failed()).into()),
     ("view_building", Gauge, "1 while it is computed from its tables", |view| u8::from(view.lag_ms.is_none()).into()),
     ("view_lag_seconds", Gauge, "How far it is behind, once built", |view| view.lag_ms.unwrap_or(0) as f64 / 1e3),
     ("view_cpu_seconds", Counter, "CPU time that it has taken on this node", |view| view.cpu_seconds),

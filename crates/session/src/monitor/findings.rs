@@ -48,6 +48,7 @@ pub fn of(
     );
     findings.extend(zones(cluster));
     findings.extend(arrangements(survey, is_idle(samples)));
+    findings.extend(set_aside(survey));
     findings.extend(connectors("Source", sources).chain(connectors("Sink", sinks)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     if findings.iter().all(|finding| finding.severity < Severity::Warning) {
@@ -73,6 +74,12 @@ fn all_is_well(survey: &Survey, samples: &[Sample]) -> Finding {
     let detail =
         format!("Every write is in its views within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
     finding(Severity::Good, "Keeping up", detail)
+}
+
+fn set_aside(survey: &Survey) -> Option<Finding> {
+    let views = survey.views.iter().filter_map(|view| Some((view.name.as_str(), view.set_aside.as_ref()?)));
+    let (names, reasons): (Vec<_>, Vec<_>) = views.unzip();
+    Some(finding(Severity::Critical, format!("{} can't be read", listed(&names)), *reasons.first()?))
 }
 
 /// One for each that is not keeping up, so the cluster is never called up to date beside it.

@@ -3,8 +3,10 @@
 //! Tables are left out. An arrangement that several need counts for each of them.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use node::WorkerStatus;
+use repr::Time;
 use serde::Serialize;
 use sql::Catalog;
 
@@ -21,6 +23,9 @@ pub struct View {
     pub cpu_seconds: f64,
     pub stored_bytes: u64,
     pub live_bytes: u64,
+    /// Why it is set aside, and what to do.
+    #[serde(skip)]
+    pub set_aside: Option<String>,
 }
 
 /// A view is in the worst state of any of its parts.
@@ -36,7 +41,7 @@ pub enum State {
 }
 
 impl View {
-    /// Over the given `workers`, and in the order of creation.
+    /// Over the given `workers`, and in the order of creation. Those that are set aside come last, with plain views among them.
     pub fn all<'a>(catalog: &Catalog, workers: impl IntoIterator<Item = &'a WorkerStatus>) -> Vec<Self> {
         let mut by_arrangement = HashMap::<&str, Self>::new();
         for part in workers.into_iter().flat_map(|worker| &worker.arrangements) {
@@ -65,12 +70,13 @@ impl View {
             }
         }
         let plan = catalog.plan();
-        let describe = |relation: &sql::Relation| {
+        let describe = |relation: &Arc<sql::Relation>| {
             let mut needed = plan.upstream(relation.layout.as_ref()?.arrangement);
             needed.retain(|id| plan.arrangement(*id).is_some_and(|it| it.stage > 0));
             let mut view = Self { name: relation.name.clone(), kind: relation.kind.noun(), ..Self::default() };
             needed.iter().filter_map(|id| by_arrangement.get(id.to_string().as_str())).for_each(|part| view.add(part));
-            if stopped.contains(&relation.id) {
+            let is_out_of_step = catalog.check_in_step(std::slice::from_ref(relation), false, Time::MAX).is_err();
+            if stopped.contains(&relation.id) || is_out_of_step {
                 view.state = State::Failed;
             }
             if catalog.is_paused(relation.id) {
@@ -81,7 +87,19 @@ impl View {
                 ..view
             })
         };
-        catalog.relations().filter(|relation| !relation.is_table()).filter_map(|relation| describe(relation)).collect()
+        let set_aside = catalog.set_aside_errors().map(|(kind, name, why)| Self {
+            name,
+            kind: kind.noun(),
+            state: State::Failed,
+            lag_ms: Some(0),
+            set_aside: Some(why.in_full()),
+            ..Self::default()
+        });
+        catalog.relations().filter(|relation| !relation.is_table()).filter_map(describe).chain(set_aside).collect()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == State::Failed
     }
 
     fn add(&mut self, part: &Self) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use repr::RelationId;
 
-use super::{Catalog, Definition, Relation, SearchPath};
+use super::{Catalog, Definition, Kind, Relation, SearchPath};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 
@@ -24,6 +24,11 @@ impl Catalog {
     pub fn set_aside_ids(&self) -> impl Iterator<Item = (RelationId, String)> {
         let visible = self.set_aside.keys().map(|id| &self.definitions[id]).filter(|it| it.is_visible());
         visible.map(|definition| (definition.id, definition.name.to_string()))
+    }
+
+    /// The kind and the name of each, and the error that its readers get.
+    pub fn set_aside_errors(&self) -> impl Iterator<Item = (Kind, String, Error)> {
+        self.set_aside_ids().map(|(id, name)| (self.definitions[&id].kind, name, self.set_aside_error(id)))
     }
 
     pub(super) fn set_aside_error(&self, id: RelationId) -> Error {

@@ -26,6 +26,12 @@ pub struct Standstill {
 }
 
 impl Connector {
+    /// Since when one of its tables has been behind the others, if one is.
+    pub fn table_behind_since(&self) -> Option<Time> {
+        let last = self.table_standstills.values().filter_map(|standstills| standstills.last());
+        last.filter(|it| it.until.is_none()).map(|it| it.from).min()
+    }
+
     /// Takes note of the tick that has committed it as it is.
     pub(super) fn stamp(&mut self, time: Time) {
         self.created.get_or_insert(time);

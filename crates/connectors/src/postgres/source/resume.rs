@@ -81,7 +81,8 @@ pub async fn open(
         let adopt = |_: &mut _, source: &mut sql::Connector| {
             source.notes.insert(HISTORY.to_owned(), history.clone());
             source.notes.extend(is_proved.then(|| (history::RUN.to_owned(), run.clone())));
-            source.is_from_backup = false;
+            // A backup is as old as it is.
+            source.is_behind |= std::mem::take(&mut source.is_from_backup);
             Ok(())
         };
         task.alter(adopt).await?;

@@ -483,8 +483,12 @@ impl<'a> Stream<'a> {
         self.unreached.take_if(|(end, _)| *end <= self.received);
         let waiting = [self.in_flight.front().map(|it| it.1), self.unsent_since, self.unreached.map(|it| it.1)];
         let behind_since = waiting.into_iter().flatten().min();
+        let has_got_on = committed > self.start || behind_since.is_none();
+        let table_behind_since = self.on.task.current(&self.on.task.node.known_catalog())?.table_behind_since();
+        let table_behind_since = table_behind_since.map(|time| SystemTime::UNIX_EPOCH + Duration::from_millis(time.0));
+        let behind_since = behind_since.into_iter().chain(table_behind_since).min();
         let progress = Progress { state: "running", position: committed.to_string(), behind_since, records };
-        if committed > self.start || behind_since.is_none() {
+        if has_got_on {
             self.on.task.report(progress);
             self.on.task.node.tasks().update(self.on.task.connector.id, 0, |report| report.steps += 1);
         } else {
