@@ -271,8 +271,9 @@ def test_a_view_that_is_left_behind_outlasts_new_labels_a_restart_and_a_backup(s
     source.check_equal()
     with pytest.raises(Refused, match='needs column "n"'):
         node.sql("SELECT * FROM v")
-    deltrie("backup", tmp_path / "backup", "--at", node.address).check_returncode()
-    deltrie("restore", tmp_path / "backup", "--at", other.address)
+    for command, at in [("backup", node), ("restore", other)]:
+        done = deltrie(command, tmp_path / "backup", "--at", at.address)
+        assert done.returncode == 1 and "set aside" in done.stderr and "plain" in done.stderr, done.stderr
     assert other.sql("SELECT count(*) FROM shop.t") == [(2,)]
     node.sql("CREATE OR REPLACE VIEW plain AS SELECT kind AS k FROM shop.t")
     upstream.sql("UPDATE t SET kind = 'a' WHERE id = 1")
