@@ -142,3 +142,22 @@ def test_a_kafka_sink_that_is_down_before_its_first_snapshot_gets_an_outbox_with
     wait_delivered(node)
     assert list(times_in(topic).values()) == rounds.times()
     eventually(lambda: 0 < sum(outboxes(node)) < 100_000, what="an empty outbox")
+
+
+def test_an_outbox_has_a_change_of_type_like_any_other(start_cluster, broker, postgres):  # noqa: F811
+    node, topic = start_cluster(workers=1, flags=SMALL)[0], broker.topic()
+    rounds = Rounds(node, ROWS)
+    node.sql("DROP MATERIALIZED VIEW v; ALTER TABLE t ADD n INT DEFAULT 1")
+    postgres.sql("CREATE TABLE t (k INT PRIMARY KEY, text TEXT, n NUMERIC, is_first BOOLEAN)")
+    node.sql(f"CREATE SINK s FROM t INTO KAFKA ({topic.options}, envelope = 'upsert')")
+    node.sql(f"CREATE SINK p FROM t INTO POSTGRES (connection = '{postgres.url}', table = 't')")
+    wait_delivered(node, sinks=2)
+    postgres.sql("UPDATE t SET is_first = true")
+    alter_both(node, "PAUSE")
+    rounds.write()
+    node.sql("ALTER TABLE t ALTER n TYPE BIGINT")
+    rounds.write()
+    alter_both(node, "RESUME")
+    wait_delivered(node, sinks=2)
+    assert postgres.sql("SELECT * FROM t ORDER BY k") == rounds.rows(rounds.count, 1, True)
+    assert [entry["messages"] for entry in topic.progress().values() if entry["messages"]] == [ROWS] * (1 + rounds.count)

@@ -43,7 +43,7 @@ const SLOW_COMMIT: Duration = Duration::from_secs(2);
 /// One writer's connection to a destination. After any error it is dropped, and what it has not committed is lost.
 pub(crate) trait Destination: Sized {
     /// Whether a snapshot replaces all that it has, so that it needs no record of what it was given.
-    const CAN_START_OVER: bool;
+    const SNAPSHOT_REPLACES_ALL: bool;
 
     /// Fences every earlier writer. Also gives what has been committed.
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)>;
@@ -122,7 +122,7 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             return Err(Failure::Stop(quota::exceeded()));
         }
         let (mut destination, delivered) = match D::open(task, &columns, sink).await {
-            Err(error) if error.sqlstate == DIVERGED && !D::CAN_START_OVER => return Err(Failure::Stop(error)),
+            Err(error) if error.sqlstate == DIVERGED && !D::SNAPSHOT_REPLACES_ALL => return Err(Failure::Stop(error)),
             opened => opened?,
         };
         let start = match start_of::<D>(sink, held, delivered, skips_snapshot(&task.options)?)? {
@@ -154,7 +154,7 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
         // Its latest version has all the sink's columns, so one on the way there has lacked some.
         let is_latest = task.node.known_catalog().current(from).is_some_and(|it| it.id == relation.id);
         let is_of_another_shape = error.sqlstate == SqlState::UNDEFINED_COLUMN && (is_latest || !delivery.has_read);
-        let has_diverged = error.sqlstate == DIVERGED && D::CAN_START_OVER;
+        let has_diverged = error.sqlstate == DIVERGED && D::SNAPSHOT_REPLACES_ALL;
         let is_lost = error.sqlstate == node::OUT_OF_RANGE || has_diverged || is_of_another_shape;
         let is_of_a_past_time = is_lost || error.sqlstate.as_str().starts_with("22") && error.hint.is_none();
         // Otherwise some of the times that it would pass over can be given, so that is for its owner to decide.
@@ -215,7 +215,7 @@ fn start_of<D: Destination>(
     skips_snapshot: bool,
 ) -> Result<Start, Failure> {
     let error = |message: &str, hint: &str| Error::new(node::OUT_OF_SEQUENCE, message).with_hint(hint);
-    let has_forgotten = |time| !D::CAN_START_OVER && held > sink.created.max(time);
+    let has_forgotten = |time| !D::SNAPSHOT_REPLACES_ALL && held > sink.created.max(time);
     // A copy that is behind may have answered, so it is asked again.
     let forgotten = Failure::Retry(error(
         "the destination has lost the record of what it was given",
@@ -237,7 +237,7 @@ fn start_of<D: Destination>(
             "Create it again, with a new topic.",
         ))),
         Some(_) => Err(Failure::Stop(occupied("another sink has written to the destination"))),
-        None if D::CAN_START_OVER => Ok(Start::Snapshot),
+        None if D::SNAPSHOT_REPLACES_ALL => Ok(Start::Snapshot),
         None if has_forgotten(Time::MIN) => Err(forgotten),
         None if skips_snapshot => Ok(Start::After(sink.created)),
         None => Ok(Start::SnapshotAt(sink.created)),
@@ -275,9 +275,9 @@ impl<D: Destination> Delivery<'_, D> {
         // Changes that are merged may be of any time after this.
         let mut last_time = self.committed.unwrap_or(held);
         let mut last_commit = Instant::now();
-        while let Some(Change { time, complete, rows, has_more }) = changes.try_next().await? {
+        while let Some(Change { time, complete, rows, has_more, has_two_types }) = changes.try_next().await? {
             self.has_read = true;
-            let step = Step { time, is_snapshot: self.committed.is_none(), has_two_types: false };
+            let step = Step { time, is_snapshot: self.committed.is_none(), has_two_types };
             if rows.num_rows() > 0 {
                 let made = if feed.merge || step.is_snapshot { last_time } else { time };
                 let (_, oldest) = *unsaved.get_or_insert((Instant::now(), made));
@@ -299,7 +299,7 @@ impl<D: Destination> Delivery<'_, D> {
                 self.task.current(&*node.catalog().await?)?;
                 let mut commit = Box::pin(self.destination.commit(time));
                 // One that has started over past its quota has no other hold.
-                let patience = if D::CAN_START_OVER { Duration::MAX } else { SLOW_COMMIT };
+                let patience = if D::SNAPSHOT_REPLACES_ALL { Duration::MAX } else { SLOW_COMMIT };
                 if let Ok(outcome) = tokio::time::timeout(patience, &mut commit).await {
                     outcome?;
                 } else {

@@ -8,6 +8,7 @@ pub(crate) mod keys;
 mod pieces;
 mod ranges;
 pub(crate) mod summary;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -87,6 +88,8 @@ pub struct Scan {
     schema: SchemaRef,
     /// For a subscription, the cluster's versions in which its query means the same.
     pub alike_in: repr::Versions,
+    /// Whether it gives its columns as each version has them. See [`versions`].
+    takes_new_types: bool,
 }
 
 /// What is sent to other nodes. The ids of columns are their positions in SQL's order. The count follows, and then the time.
@@ -251,6 +254,7 @@ impl Scan {
             inputs,
             input_schema,
             alike_in: repr::Versions::ALL,
+            takes_new_types: false,
         })
     }
 
@@ -304,11 +308,13 @@ impl Scan {
         Self::matching_keys(relation, None)
     }
 
-    /// Every row of `relation`, with the columns at some positions under the names that come with them.
+    /// Every row of `relation`, with the columns at some positions under the names that come with them. In another version
+    /// they have its types.
     pub fn of_columns(relation: &Arc<Relation>, columns: &[(usize, String)]) -> Result<Self> {
         let all = Self::everything(relation)?.request;
         let outputs = columns.iter().map(|(position, name)| (name.clone(), all.outputs[*position].1.clone())).collect();
-        Self::compile(Request { outputs, ..all }, relation.clone(), relation.clone())
+        let scan = Self::compile(Request { outputs, ..all }, relation.clone(), relation.clone())?;
+        Ok(Self { takes_new_types: true, ..scan })
     }
 
     /// The whole rows under `keys`, which are distinct, and are the columns of the relation's key.
@@ -362,73 +368,6 @@ impl Scan {
             summary: None,
         };
         Self::compile(request, relation.clone(), relation.clone())
-    }
-
-    /// The same scan of another `version` of its relation. Fails unless that has all the columns that it uses.
-    pub fn of_version(&self, catalog: &Catalog, version: &Arc<Relation>) -> Result<Self> {
-        let mut columns = self.relation.scalar_columns();
-        for &(position, _) in &self.inputs {
-            let lost = || {
-                let (column, name) = (self.relation.schema.field(position).name(), &version.name);
-                Error::new(
-                    SqlState::UNDEFINED_COLUMN,
-                    format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"),
-                )
-            };
-            let widened = || catalog.widened_counterpart(version, &self.relation, position);
-            columns[position].id = version.counterpart(&self.relation, position).or_else(widened).ok_or_else(lost)?;
-        }
-        let mut new = version.scalar_columns();
-        // An enum keeps the labels by which the expressions' constants were ranked.
-        for used in with_used(&Columns::new(), self.scalars()).into_iter().filter(|it| it.data_type.is_of_enum()) {
-            new[columns[used.id].id].data_type = used.data_type;
-        }
-        let moved = |scalar: &Scalar| {
-            scalar.rewrite(&|part| match columns.get(part.as_column()?.id) {
-                Some(column) if column.data_type.is_numeric() => {
-                    Some(build::cast(new[column.id].scalar(), &column.data_type))
-                }
-                Some(column) => Some(new[column.id].scalar()),
-                None => Some(Column::at(new.len(), &SqlType::Int64).scalar()),
-            })
-        };
-        let outputs = self.request.outputs.iter().map(|(name, output)| (name.clone(), moved(output))).collect();
-        Planning::Statement.run(|| Self::of(catalog, version, &new, &[moved(&self.request.filter)], outputs))
-    }
-
-    /// Whether it computes the same as `other` from the same relation, whatever their versions and their columns' names.
-    pub fn is_same_query(&self, catalog: &Catalog, other: &Self) -> bool {
-        let expressions = |scan: &Self| {
-            let Request { filter, outputs, .. } = scan.of_version(catalog, &other.relation).ok()?.request;
-            Some((filter, Vec::from_iter(outputs.into_iter().map(|(_, output)| output))))
-        };
-        self.relation.lineage == other.relation.lineage
-            && expressions(self).is_some_and(|own| Some(own) == expressions(other))
-    }
-
-    /// Whether a source has widened a column that it uses, between its version and that of `other`.
-    pub fn is_widened_in(&self, catalog: &Catalog, other: &Self) -> bool {
-        let is_widened = |position: usize| {
-            other.relation.counterpart(&self.relation, position).is_none()
-                && catalog.widened_counterpart(&other.relation, &self.relation, position).is_some()
-        };
-        self.relation.lineage == other.relation.lineage && self.inputs.iter().any(|&(position, _)| is_widened(position))
-    }
-
-    /// Whether an enum that both use has got a label between the making of this and that of `other`.
-    pub fn has_other_labels(&self, other: &Self) -> bool {
-        let enums = |scan: &Self| {
-            let mut types = BTreeSet::new();
-            for scalar in scan.scalars() {
-                scalar.any(&mut |part| {
-                    types.extend(Some(part.data_type()).filter(SqlType::is_of_enum));
-                    false
-                });
-            }
-            types
-        };
-        let theirs = enums(other);
-        enums(self).iter().any(|own| theirs.iter().any(|it| it != own && it.is_same_but_for_labels(own)))
     }
 
     fn scalars(&self) -> impl Iterator<Item = &Scalar> {

@@ -97,7 +97,7 @@ pub(crate) struct Sink {
 }
 
 impl Destination for Sink {
-    const CAN_START_OVER: bool = false;
+    const SNAPSHOT_REPLACES_ALL: bool = false;
 
     async fn open(task: &Task, columns: &Columns, identity: Identity) -> Result<(Self, Option<Delivered>)> {
         let settings = Settings::of(&task.options, columns)?;

@@ -53,7 +53,7 @@ struct Piece {
 impl Piece {
     /// Adds `change` to the bytes of a piece, before they are compressed.
     fn encode(change: &Change, bytes: &mut Vec<u8>) -> Result<()> {
-        bytes.push(change.complete.into());
+        bytes.push(u8::from(change.complete) | u8::from(change.has_two_types) << 1);
         bytes.extend(change.time.0.to_le_bytes());
         let mut writer = StreamWriter::try_new(bytes, change.rows.schema_ref())?;
         writer.write(&change.rows)?;
@@ -66,10 +66,11 @@ impl Piece {
         while !bytes.fill_buf().map_err(Error::internal)?.is_empty() {
             let mut head = [0; 9];
             bytes.read_exact(&mut head).map_err(Error::internal)?;
-            let [complete, time @ ..] = head;
+            let [flags, time @ ..] = head;
+            let (complete, has_two_types) = (flags & 1 != 0, flags & 2 != 0);
             for rows in StreamReader::try_new(&mut bytes, None)? {
                 let time = Time(u64::from_le_bytes(time));
-                changes.push(Change { time, complete: complete == 1, rows: rows?, has_more: true });
+                changes.push(Change { time, complete, rows: rows?, has_more: true, has_two_types });
             }
         }
         Ok(changes)

@@ -3,10 +3,12 @@
 //! The table `deltrie_sinks` beside it has a row with that time and the name of the writer. Every transaction starts by
 //! changing that row, and only if it still has the writer's own name. So one that has been replaced commits nothing.
 //!
-//! Each change must find the row that it replaces. If one doesn't, the table is filled again from a snapshot.
+//! Each change must find the row that it replaces. If one doesn't, or a [`review`] finds other rows, the table is filled again
+//! from a snapshot.
 
 mod owner;
 mod references;
+mod review;
 mod silence;
 mod statements;
 mod target;
@@ -21,6 +23,7 @@ use futures::SinkExt;
 use node::Time;
 use sql::{Connector, Error, Result, SqlState, SqlType};
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::owner::{Contents, Ownership};
 use self::references::References;
@@ -28,6 +31,7 @@ use self::silence::Watch;
 use self::statements::{KINDS, Kind, Statements, Updating};
 use self::target::Target;
 pub use self::verify::verify;
+use super::net::Net;
 use super::pairs::{Pair, Pairs};
 use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
@@ -55,6 +59,10 @@ pub(crate) struct Table {
     in_transaction: bool,
     /// The changes of the time that is being written. Of a snapshot they are only the keys.
     pairs: Option<Pairs>,
+    /// It ends once someone else is seen to have changed the table.
+    review: Option<AbortOnDropHandle<()>>,
+    /// They wait here first, if they have two types.
+    net: Option<Net>,
     snapshot: Option<std::pin::Pin<Box<CopyInSink<Bytes>>>>,
 }
 
@@ -105,6 +113,8 @@ impl Table {
             width,
             in_transaction: false,
             pairs: None,
+            review: None,
+            net: None,
             snapshot: None,
         })
     }
@@ -270,7 +280,7 @@ impl Table {
 }
 
 impl Destination for Table {
-    const CAN_START_OVER: bool = true;
+    const SNAPSHOT_REPLACES_ALL: bool = true;
 
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)> {
         let mut table = Self::connect(&task.options, columns).await?;
@@ -289,14 +299,9 @@ impl Destination for Table {
         }
         let (name, measure) = (&task.connector.name, statements.measure());
         let delivered = ownership.take(client, name, sink, owner.as_ref(), &measure, replaces).await?;
-        if task.connector.notes.contains_key(Connector::REPLACES_NOTE) {
-            let use_up = |_: &mut _, sink: &mut Connector| {
-                let has_been_read = |value: &String| task.connector.notes.get(Connector::REPLACES_NOTE) == Some(value);
-                sink.notes.retain(|name, value| name != Connector::REPLACES_NOTE || !has_been_read(value));
-                Ok(())
-            };
-            task.alter(use_up).await?;
-        }
+        let review = review::until_changed(Server::of(&task.options)?, ownership.clone(), measure);
+        table.review = Some(AbortOnDropHandle::new(tokio::spawn(review)));
+        super::use_up_note(task, Connector::REPLACES_NOTE).await?;
         Ok((table, delivered))
     }
 
@@ -333,7 +338,10 @@ impl Destination for Table {
                 pairs.push(&key, &[], diff)?;
                 lines.push(b'\n');
             } else {
-                pairs.push(&key, &lines, diff)?;
+                match step.has_two_types {
+                    true => self.net.get_or_insert_default().push(&key, &lines, diff)?,
+                    false => pairs.push(&key, &lines, diff)?,
+                }
                 lines.clear();
             }
         }
@@ -352,16 +360,22 @@ impl Destination for Table {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
             return watch.over(self.end_snapshot(step.time)).await;
         }
-        let Some(pairs) = pairs else { return Ok(()) };
+        let Some(mut pairs) = pairs else { return Ok(()) };
+        self.net.take().map_or(Ok(()), |net| net.drain(|key, row, diff| pairs.push(key, row, diff)))?;
         watch.over(self.advance(step.time)).await?;
         watch.over(self.apply(pairs)).await
     }
 
     async fn commit(&mut self, time: Time) -> Result<()> {
         let watch = self.watch.clone();
+        let is_changed = self.review.as_ref().is_some_and(AbortOnDropHandle::is_finished);
+        if is_changed {
+            self.ownership.doubt_contents();
+        }
         watch.over(self.advance(time)).await?;
         self.in_transaction = false;
-        watch.over(self.run("COMMIT")).await.map(drop)
+        watch.over(self.run("COMMIT")).await?;
+        if is_changed { Err(Error::new(node::SUPERSEDED, "someone else has changed the table's rows")) } else { Ok(()) }
     }
 }
 

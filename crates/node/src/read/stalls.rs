@@ -129,7 +129,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_long_stall_within_a_time_frees_its_rows_and_ends_the_subscription() {
         let rows = numbers(1);
-        let change = |complete: bool| Ok(Change { time: Time(1), complete, rows: rows.clone(), has_more: !complete });
+        let change = |complete: bool| {
+            Ok(Change { time: Time(1), complete, rows: rows.clone(), has_more: !complete, has_two_types: false })
+        };
         let changes = stream::iter([false, true, false, true].map(change)).boxed();
         let mut changes = unless_stalled(changes, |stall| stall >= Duration::from_secs(3));
         for stall_s in [2, 60, 5] {

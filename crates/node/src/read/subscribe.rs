@@ -8,11 +8,13 @@
 //!
 //! It follows a relation that is altered or replaced to its next [version](super::versions). It fails while its relation is
 //! [out of step](sql::Catalog::ticks_out_of_step), and afterwards gives the changes of those ticks as one, with the next.
+//! A sink that merges has the time of its start, and needs none between that and the latest. So only the latest must be readable.
 //!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
 //! unnoticed. It can't resume from a time that was never committed, or at which the cluster evaluated SQL differently.
 //! It also ends where an upgrade changes what its own query gives.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -65,6 +67,9 @@ pub struct Change {
     pub rows: RecordBatch,
     /// Whether more rows, of this time or of later ones, have been fetched and wait for the subscriber.
     pub has_more: bool,
+    /// Whether this time's rows are of versions with different types, so that some which read alike have not cancelled. Only a
+    /// sink gets such a time.
+    pub has_two_types: bool,
 }
 
 /// What a client asks to follow.
@@ -90,6 +95,8 @@ struct Subscription {
     scan: Arc<Scan>,
     /// See [`Scan::alike_in`].
     alike_in: Versions,
+    /// Whether it is of a sink that merges.
+    passes_over: bool,
     route: Route,
     hold: Arc<Hold>,
     contact: Option<Contact>,
@@ -136,17 +143,24 @@ impl Serving {
             Start::After(time) | Start::SnapshotAt(time) => super::complete(time, latest)?,
         };
         let alike_in = scan.alike_in;
-        if matches!(start, Start::After(_)) && !alike_in.contains(catalog.version_at(position)) {
+        let is_resumed = matches!(start, Start::After(_));
+        if is_resumed && !alike_in.contains(catalog.version_at(position)) {
             return Err(query_changed());
         }
         let (scan, named) = versions::at_time(&catalog, &scan, &named, position)?;
-        catalog.check_existed(&named, position)?;
-        if !matches!(start, Start::After(_)) {
-            catalog.check_in_step(&named, false, position)?;
+        let is_of_the_past = matches!(start, Start::After(_) | Start::SnapshotAt(_));
+        let passes_over = merge && contact.is_none();
+        if passes_over && is_of_the_past {
+            catalog.check_lifetimes(&named, position)?;
+        } else {
+            catalog.check_existed(&named, position)?;
+            if !is_resumed {
+                catalog.check_in_step(&named, false, position)?;
+            }
         }
         let evaluator_changed =
             local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
-        if matches!(start, Start::After(_)) && position <= evaluator_changed && !scan.evaluates_nothing() {
+        if is_of_the_past && position <= evaluator_changed && !scan.evaluates_nothing() {
             return Err(other_evaluator(position));
         }
         let route = Route::new(self, &scan, merge, position)?;
@@ -164,8 +178,17 @@ impl Serving {
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         on_version(&catalog, &named, position);
-        let subscription =
-            Subscription { on_version, serving: self.clone(), named, scan, alike_in, route, hold, contact };
+        let subscription = Subscription {
+            on_version,
+            serving: self.clone(),
+            named,
+            scan,
+            alike_in,
+            passes_over,
+            route,
+            hold,
+            contact,
+        };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(
@@ -190,7 +213,7 @@ impl Route {
 impl Subscription {
     fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
-            let no_rows = RecordBatch::new_empty(self.scan.schema());
+            let mut no_rows = RecordBatch::new_empty(self.scan.schema());
             if snapshot {
                 let rows = self.serving.gather_in(Pass::Shared, self.scan.clone(), Span::contents(position));
                 for await change in self.one_time(None, TimeChanges { time: position, rows, may_repeat: false }) {
@@ -205,16 +228,18 @@ impl Subscription {
                 let merges = self.route.merges();
                 let news = hold.while_prompt(self.route.follower.news(position, merges)).await?;
                 let through = news.span.through;
-                let out_of_step = self.serving.ticks_out_of_step(&self.named, (position, through));
-                let (passed_over, catalog, committed) = hold.during(out_of_step).await?;
+                let (passed_over, catalog, committed) = hold.during(self.ticks_out_of_step(position, through)).await?;
                 if catalog.version_at(through) > self.alike_in.newest {
                     Err(query_changed())?;
                 }
                 let retired = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
                 // No time is given from its start on, until its end comes with the difference.
-                let leap = [passed_over, retired.map(|time| time..time)].into_iter().flatten().min_by_key(|it| it.start);
+                let retired = retired.map(|time| time..if self.passes_over { through } else { time });
+                let leap = [passed_over, retired].into_iter().flatten().min_by_key(|it| it.start);
                 let switch = leap.as_ref().map(|leap| leap.start);
-                catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
+                if switch.is_none() || !self.passes_over {
+                    catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
+                }
                 if news.rows.as_ref().is_none_or(|pushed| !pushed.is_empty()) {
                     let mut times = hold.during(self.times(news, switch)).await?;
                     while let Some(changes) = hold.during(times.try_next()).await?.filter(|it| switch.is_none_or(|time| it.time < time)) {
@@ -232,19 +257,38 @@ impl Subscription {
                     let time = self.first_in_step(&catalog, end, committed)?;
                     let old = (self.scan.clone(), std::mem::replace(&mut position, time));
                     self.switch(&catalog, time)?;
+                    if self.passes_over {
+                        catalog.check_existed(&self.named, time)?;
+                    }
+                    no_rows = RecordBatch::new_empty(self.scan.schema());
+                    let has_two_types = !old.0.has_types_of(&self.scan);
                     let rows = versions::difference(&self.serving, old, (self.scan.clone(), time));
                     let mut changes = self.marked(time, rows);
                     while let Some(change) = hold.during(changes.try_next()).await? {
-                        yield change;
+                        yield Change { has_two_types, ..change };
                     }
                     deadline::next_part();
                 } else if std::mem::replace(&mut position, through) < through {
-                    yield Change { time: through, complete: true, rows: no_rows.clone(), has_more: false };
+                    yield Change { time: through, complete: true, rows: no_rows.clone(), has_more: false, has_two_types: false };
                     deadline::next_part();
                 }
             }
         };
         changes.boxed()
+    }
+
+    /// Those among the times that it needs, which are later than `after`.
+    async fn ticks_out_of_step(
+        &self,
+        after: Time,
+        through: Time,
+    ) -> Result<(Option<Range<Time>>, Arc<sql::Catalog>, Time)> {
+        if !self.passes_over {
+            return self.serving.ticks_out_of_step(&self.named, (after, through)).await;
+        }
+        let catalog = self.serving.core.progress.borrow().catalog.clone();
+        let (_, latest) = versions::at_time(&catalog, &self.scan, &self.named, through)?;
+        self.serving.ticks_out_of_step(&latest, (Time(through.0 - 1), through)).await
     }
 
     /// The first tick from `time` on at which the versions of that tick are in step. A new one may read more than the last.
@@ -324,11 +368,11 @@ impl Subscription {
             let mut last = None;
             while let Some(next) = hold.during(rows.try_next()).await? {
                 if next.num_rows() > 0 && let Some(rows) = last.replace(next) {
-                    yield Change { time, complete: false, rows, has_more: true };
+                    yield Change { time, complete: false, rows, has_more: true, has_two_types: false };
                 }
             }
             let rows = last.unwrap_or_else(|| RecordBatch::new_empty(schema));
-            yield Change { time, complete: true, rows, has_more: false };
+            yield Change { time, complete: true, rows, has_more: false, has_two_types: false };
         };
         changes.boxed()
     }

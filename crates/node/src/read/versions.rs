@@ -92,14 +92,22 @@ fn version_at<'a>(catalog: &'a Catalog, mut version: &'a Arc<Relation>, time: Ti
     Ok(version.clone())
 }
 
-/// The rows of the `new` scan at its time, less those of the `old` at its own. Each comes once.
+/// The rows of the `new` scan at its time, less those of the `old` at its own. Each comes once. If their types differ, nothing cancels.
 pub fn difference(serving: &Arc<Serving>, old: (Arc<Scan>, Time), new: (Arc<Scan>, Time)) -> SignedStream {
-    let (memory, schema, serving) = (serving.memory.clone(), new.0.schema(), serving.clone());
-    let both = move || {
-        let contents = |(scan, time): &(Arc<Scan>, Time)| serving.gather(scan.clone(), Span::contents(*time));
-        contents(&old).map(|rows| negated(&rows?)).chain(contents(&new)).boxed()
+    let contents = |(scan, time): (Arc<Scan>, Time)| {
+        let serving = serving.clone();
+        move || serving.gather(scan.clone(), Span::contents(time))
     };
-    consolidate(memory, schema, both(), both)
+    let sum =
+        |schema, rows: Box<dyn Fn() -> SignedStream + Send>| consolidate(serving.memory.clone(), schema, rows(), rows);
+    let (old_schema, new_schema, has_same_types) = (old.0.schema(), new.0.schema(), old.0.has_types_of(&new.0));
+    let (old, new) = (contents(old), contents(new));
+    let old = move || old().map(|rows| negated(&rows?)).boxed();
+    if has_same_types {
+        sum(new_schema, Box::new(move || old().chain(new()).boxed()))
+    } else {
+        sum(old_schema, Box::new(old)).chain(sum(new_schema, Box::new(new))).boxed()
+    }
 }
 
 fn negated(signed: &RecordBatch) -> Result<RecordBatch> {

@@ -11,8 +11,14 @@ use super::{Altered, Catalog, Need, Relation};
 use crate::{Error, Result, SqlState};
 
 impl Catalog {
-    /// Fails unless each of `relations` existed at `time`, and still does.
+    /// Fails unless each of `relations` existed at `time`, and still does, and its sources let it be read then.
     pub fn check_existed(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
+        self.check_lifetimes(relations, time)?;
+        self.check_sources_of(relations, time)
+    }
+
+    /// The same, whatever their sources say.
+    pub fn check_lifetimes(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
         for relation in relations {
             let name = &relation.name;
             if self.by_id(relation.id).is_none()
@@ -26,7 +32,7 @@ impl Catalog {
                 return Err(Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint));
             }
         }
-        self.check_sources_of(relations, time)
+        Ok(())
     }
 
     /// What it takes to read these very `versions`.

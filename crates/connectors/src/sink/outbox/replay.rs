@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use node::{Change, Node, Start, Subscribe, Time};
-use sql::{Result, Scan};
+use parking_lot::Mutex;
+use sql::{Result, Scan, SignedStream};
 
 use super::{Outbox, Piece, gone};
 use crate::sink::census;
@@ -84,18 +86,16 @@ impl Feed {
     /// and so passes over those at which a source's table had stopped, or stood still.
     pub fn unchecked(&self, start: Start, has_start: bool) -> Changes {
         let Self { node, scan, merge, .. } = self.clone();
-        let (relation, skips) = (scan.relation().clone(), merge && has_start);
-        let named = if skips { Vec::new() } else { vec![relation.clone()] };
         let changes = async_stream::try_stream! {
+            if let Start::SnapshotAt(time) = start && merge && !has_start {
+                let catalog = node.catalog().await?;
+                let version = catalog.version_back_at(scan.relation(), time).clone();
+                catalog.check_existed(std::slice::from_ref(&version), time)?;
+                catalog.check_in_step(&[version], false, time)?;
+            }
+            let named = vec![scan.relation().clone()];
             for await change in node.subscribe(Subscribe { named, scan, merge, contact: None, start }).await? {
-                let change = change?;
-                if skips && start != Start::SnapshotAt(change.time) {
-                    let catalog = node.known_catalog();
-                    let current = catalog.current(relation.lineage).cloned();
-                    catalog.check_sources_of(current.as_slice(), change.time)?;
-                    catalog.check_in_step(current.as_slice(), false, change.time)?;
-                }
-                yield change;
+                yield change?;
             }
         };
         changes.boxed()
@@ -134,20 +134,15 @@ impl Feed {
         let Self { node, scan, merge, .. } = self.clone();
         let changes = async_stream::try_stream! {
             let time = span.through;
-            let mut changes = span.changes();
-            // The rows have the types that they had then.
-            let first = if merge { changes.try_next().await? } else { None };
-            if let Some(Change { rows, .. }) = first {
-                let net = node.consolidate(rows.schema(), move || span.changes().map_ok(|change| change.rows).boxed());
-                changes = net.map_ok(move |rows| Change { time, complete: false, rows, has_more: true }).boxed();
-            }
+            let mut changes = if merge { span.net_changes(node) } else { span.changes() };
             let mut has_ended = false;
             while let Some(change) = changes.try_next().await? {
                 has_ended = change.complete && change.time == time;
                 yield Change { has_more: !has_ended, ..change };
             }
             if !has_ended {
-                yield Change { time, complete: true, rows: RecordBatch::new_empty(scan.schema()), has_more: false };
+                let rows = RecordBatch::new_empty(scan.schema());
+                yield Change { time, complete: true, rows, has_more: false, has_two_types: false };
             }
         };
         changes.boxed()
@@ -180,6 +175,36 @@ impl Span {
             }
         };
         changes.boxed()
+    }
+
+    /// Their sum, as an incomplete time. Rows have the types that they had then, and those of each are added up apart.
+    fn net_changes(self, node: Node) -> Changes {
+        let changes = async_stream::try_stream! {
+            let Some(first) = self.changes().try_next().await? else { return };
+            // A sum gives no row before it has seen all.
+            let schemas = Arc::new(Mutex::new(vec![first.rows.schema()]));
+            for index in 0.. {
+                let Some(schema) = schemas.lock().get(index).cloned() else { break };
+                let (span, seen) = (self.clone(), schemas.clone());
+                for await rows in node.consolidate(schema, move || span.rows_of(index, seen.clone())) {
+                    let has_two_types = schemas.lock().len() > 1;
+                    yield Change { time: self.through, complete: false, rows: rows?, has_more: true, has_two_types };
+                }
+            }
+        };
+        changes.boxed()
+    }
+
+    /// Those that have the schema at `index`. It adds the others that it meets.
+    fn rows_of(&self, index: usize, schemas: Arc<Mutex<Vec<SchemaRef>>>) -> SignedStream {
+        let is_wanted = move |rows: &RecordBatch| {
+            let mut schemas = schemas.lock();
+            if !schemas.contains(rows.schema_ref()) {
+                schemas.push(rows.schema());
+            }
+            std::future::ready(schemas[index] == *rows.schema_ref())
+        };
+        self.changes().map_ok(|change| change.rows).try_filter(is_wanted).boxed()
     }
 
     async fn pieces_from(&self, first: i64) -> Result<Vec<Piece>> {

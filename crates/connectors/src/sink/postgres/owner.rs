@@ -21,6 +21,7 @@ use crate::sink::{Delivered, Identity, occupied};
 const DEPARTURE: Duration = Duration::from_secs(3);
 
 /// One connection's dealings with the table's row.
+#[derive(Clone)]
 pub struct Ownership {
     table: String,
     progress: String,
@@ -239,6 +240,24 @@ impl Ownership {
                 WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files} AND {has_same_columns}",
             time.0
         )
+    }
+
+    /// Begins a transaction that sees the table and its row as of one moment. The lock comes before the snapshot, in which a
+    /// table that is truncated later would look empty.
+    pub fn begin_reading(&self) -> String {
+        format!("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK {} IN ACCESS SHARE MODE", self.table)
+    }
+
+    /// In such a transaction, whether the table differs from what was last committed.
+    pub async fn is_changed(&self, client: &Client, measure: &str) -> Result<bool> {
+        let committed = self.owner(client).await?.filter(|it| it.time.is_some()).and_then(|it| it.contents);
+        let Some((_, written)) = committed else { return Ok(false) };
+        Ok(Contents::measure(client, measure).await? != written)
+    }
+
+    /// From the next commit on, a new writer compares the table before it goes on.
+    pub fn doubt_contents(&mut self) {
+        self.layout_digest.clear();
     }
 
     /// Keeps the sink's writer at its time until the transaction ends.

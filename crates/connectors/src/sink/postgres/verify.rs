@@ -28,8 +28,7 @@ pub async fn verify(task: &Task, repairs: bool) -> Result<Findings> {
     let mut table = Table::connect(&task.options, &SinkPoint::columns(task, held.time())?).await?;
     let watch = table.watch.clone();
     let work = async {
-        // The lock comes before the snapshot, in which a table that is truncated later would look empty.
-        let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK {} IN ACCESS SHARE MODE", table.target.table);
+        let begin = table.ownership.begin_reading();
         let delivered = loop {
             table.run(&begin).await?;
             let delivered = table.ownership.owner(&table.client).await?.as_ref().map(Owner::delivered);
