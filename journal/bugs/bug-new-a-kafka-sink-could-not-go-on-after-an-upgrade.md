@@ -4,7 +4,7 @@
 
 **Showed as:** After an upgrade that computes every view again, a Kafka sink of a view showed an error for good. A new one had to send a second snapshot.
 
-**Cause:** The new build may give the view other rows, so [its changes need not match what was sent](../800-which-build-may-join-a-cluster.md).
+**Cause:** The new build may give the view other rows, so [its changes need not match what was sent](../800-which-build-may-join.md).
 
 **Fix:** The topic itself says what was sent. The sink adds it up, as `CHECK SINK` does, and sends the difference between that and a snapshot as one time. It leaves other producers' messages alone.
 A sink that merges does the same whenever its history is lost.
