@@ -7,7 +7,7 @@
 **Cause:** A grant is on a lineage, and so was on all of its versions.
 
 **Fix:** A grant of `SELECT` records the view's version, and opens no earlier one. To refuse every grantee a replaced version would have needed no record, but would have made those
-start over who had a right to it.
+start over who had a right to it. At first a restore copied the record, whose ids mean other relations there.
 
 **Test:** `tests/security/test_subscription_rights.py`, `test_a_new_grant_opens_no_version_of_a_view_that_was_replaced_before_it`.
 

@@ -4,7 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
-from harness import eventually
+from harness import deltrie, eventually
 from harness.users import connect, run
 from psycopg import errors
 
@@ -81,3 +81,15 @@ def test_a_new_grant_opens_no_version_of_a_view_that_was_replaced_before_it(db, 
     run(db, f"{view('left(secret, 2)')}; GRANT SELECT ON {granted} TO ann")
     run(ann[1], f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {granted} AFTER {time} WITH (trust_time)")
     eventually(lambda: "'hu'" in str(run(ann[1], "FETCH 100 FROM c")))
+
+
+def test_a_grant_on_a_view_that_had_been_replaced_holds_in_a_restored_cluster(start_cluster, tmp_path):
+    original, copy = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("original", "copy"))
+    for n in range(10):
+        original.sql(f"CREATE OR REPLACE VIEW v AS SELECT {n} AS n")
+    original.sql("CREATE USER ann PASSWORD 'ann secret'; GRANT SELECT ON v TO ann")
+    deltrie("backup", tmp_path / "backup", "--at", original.address).check_returncode()
+    deltrie("restore", tmp_path / "backup", "--at", copy.address).check_returncode()
+    copy.sql("ALTER USER ann PASSWORD 'ann secret'")
+    with contextlib.closing(connect(copy, "ann")) as ann:
+        assert run(ann, "TABLE v") == [(9,)]

@@ -122,3 +122,16 @@ def test_a_subscription_meets_no_hidden_row_though_it_began_with_read(lone):
         node.sql("GRANT SELECT ON shown TO ann; REVOKE READ FROM ann")
         node.sql("INSERT INTO pay VALUES (2, 2, 777), (4, NULL, 777), (987654, 1, 200)")
         eventually(lambda: any(987654 in row for row in ann.execute("FETCH 100 FROM c")))
+
+
+@pytest.mark.parametrize("lone", [VIEWS["join"]], ids=["join"], indirect=True)
+def test_a_snapshot_that_is_older_than_the_grant_meets_no_hidden_row(lone):
+    node = lone[0]
+    node.sql("REVOKE SELECT ON shown FROM ann; GRANT SELECT ON open TO ann")
+    with contextlib.closing(node.connect(user="ann", password="x")) as ann:
+        ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE open")
+        node.sql("GRANT SELECT ON shown TO ann")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            ann.execute(PROBES[0])
+        ann.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert ann.execute(PROBES[0]).fetchall() == [(1,)]

@@ -179,10 +179,9 @@ impl Frontend {
             for saved in &users {
                 let mut user = match catalog.user(&saved.name) {
                     Some(own) if own.rights >= saved.rights => User::clone(own),
-                    Some(own) => {
-                        User { verifier: own.verifier.clone(), privileges: own.privileges.clone(), ..saved.clone() }
-                    }
-                    None => User { privileges: BTreeMap::new(), ..saved.clone() },
+                    Some(own) => own.with_rights_of(saved),
+                    None => User { name: saved.name.clone(), verifier: saved.verifier.clone(), ..User::default() }
+                        .with_rights_of(saved),
                 };
                 for (id, held) in saved.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held))) {
                     user.privileges.entry(id).or_default().extend(held);

@@ -136,6 +136,8 @@ pub struct Binder<'a> {
     pub computes_unbuilt_views: bool,
     /// Whether every plain view is a barrier.
     pub has_barriers: bool,
+    /// The lineages of those that it has bound with none.
+    pub unguarded: BTreeSet<RelationId>,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
@@ -191,6 +193,7 @@ impl<'a> Binder<'a> {
             closing: closing::Closing::default(),
             computes_unbuilt_views: session.is_some(),
             has_barriers: false,
+            unguarded: BTreeSet::new(),
             drawn_constants: 0,
             moves_keys: false,
             effects: Effects::default(),

@@ -262,7 +262,8 @@ impl Session {
         placeholder::refuse_placeholders(catalog, &named)?;
         let privileges = &binder.effects.privileges;
         let writes = target.iter().flat_map(|table| privileges.iter().map(|privilege| (*privilege, table.clone())));
-        let need = Need::of_statement(catalog, &named, binder.effects.locks_rows, writes);
+        let need =
+            Need::of_statement(catalog, &named, binder.effects.locks_rows, writes).with_unguarded(binder.unguarded);
         let unnamed = reads.iter().filter(|relation| !binder.named.contains(&relation.id));
         let unnamed_reads = unnamed.clone().map(|relation| relation.lineage).collect();
         named.extend(unnamed.filter(|it| target.as_ref().is_some_and(|table| table.id == it.id)).cloned());

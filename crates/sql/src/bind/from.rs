@@ -276,10 +276,11 @@ impl Binder<'_> {
             }
             Kind::View => {
                 let bound = self.expand(relation)?;
-                Ok(match self.barrier_for(relation) {
-                    Some(barrier) => Bound { tree: bound.tree.behind(barrier), ..bound },
-                    None => bound,
-                })
+                let Some(barrier) = self.barrier_for(relation) else {
+                    self.unguarded.insert(relation.lineage);
+                    return Ok(bound);
+                };
+                Ok(Bound { tree: bound.tree.behind(barrier), ..bound })
             }
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 match relation.emission.as_ref().and_then(|emission| self.catalog.by_id(emission.closed)) {

@@ -35,11 +35,14 @@ pub enum Need {
     Setval(RelationId),
 }
 
+#[derive(Clone)]
 pub struct StatementNeed {
     /// What the statement's own user needs.
     each: Vec<(Privilege, Arc<Relation>)>,
     /// Each view that it reads, however deep, with what that names. As in PostgreSQL, the view's owner needs `SELECT` on those.
     views: Vec<(Arc<Relation>, Vec<Arc<Relation>>)>,
+    /// The lineages of the plain views that its plan has with no barrier, as nobody needed one then.
+    unguarded: BTreeSet<RelationId>,
 }
 
 impl From<Rights> for Need {
@@ -79,7 +82,15 @@ impl Need {
         each.extend(to_lock(catalog, if locks { selected } else { &[] }).chain(writes));
         let views = catalog.with_all_inputs(selected).into_values().filter(|relation| relation.form == Form::View);
         let views = views.map(|view| (view.clone(), catalog.inputs_of(view))).collect();
-        Self::Statement(Arc::new(StatementNeed { each, views }))
+        Self::Statement(Arc::new(StatementNeed { each, views, unguarded: BTreeSet::new() }))
+    }
+
+    /// The same, for a plan that has no barrier around the plain views with these lineages.
+    pub(crate) fn with_unguarded(mut self, views: BTreeSet<RelationId>) -> Self {
+        if let Self::Statement(need) = &mut self {
+            Arc::make_mut(need).unguarded = views;
+        }
+        self
     }
 }
 
@@ -142,6 +153,12 @@ impl Catalog {
             Need::Statement(need) => {
                 user.check_each(need.each.iter().filter(is_lasting))?;
                 need.each.iter().try_for_each(|(_, relation)| user.check_version(relation))?;
+                if need.unguarded.iter().any(|view| user.reads_only_by_grant(*view)) {
+                    let message = "could not serialize access, since the rights on a view have changed meanwhile";
+                    return Err(
+                        Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again.")
+                    );
+                }
                 let views = if user.rights < Rights::Read { &need.views[..] } else { &[] };
                 return views.iter().try_for_each(|(view, inputs)| {
                     self.check_owner_reads(user, view, inputs)?;

@@ -71,6 +71,12 @@ impl User {
         self.refuse(lacked.map(spelled))
     }
 
+    /// This user with the rights that `other` has on everything. What `other` has by ids may be of another cluster.
+    pub fn with_rights_of(&self, other: &Self) -> Self {
+        let &Self { rights, write_is_implied, read_is_implied, .. } = other;
+        Self { rights, write_is_implied, read_is_implied, ..self.clone() }
+    }
+
     /// Fails if it has only a grant on `view`, and that is of a later version.
     pub(super) fn check_version(&self, view: &Relation) -> Result<()> {
         let is_earlier = self.granted_versions.get(&view.lineage).is_some_and(|granted| view.id < *granted);
