@@ -31,14 +31,6 @@ def change(source, statements):
     source.catch_up()
 
 
-def reconnect(node, names):
-    for name in names:
-        node.sql(f"ALTER SINK {name} PAUSE")
-    eventually(lambda: not node.sql("SELECT name FROM system.sinks WHERE nodes <> ''"))
-    for name in names:
-        node.sql(f"ALTER SINK {name} RESUME")
-
-
 def spelled(text):
     return json.loads(text, parse_float=str, parse_int=str)
 
@@ -85,11 +77,14 @@ def test_a_kafka_sink_takes_back_what_it_has_written_in_another_type(source, bro
     node.sql(f"CREATE SINK a FROM shop.t INTO KAFKA ({upserts.options}, envelope = 'upsert')")
     node.sql(f"CREATE SINK b FROM shop.t INTO KAFKA ({changes.options})")
     wait_delivered(node, 2)
-    for statement in [f"ALTER TABLE t ALTER id TYPE {new}", "DELETE FROM t WHERE id::int > 2"]:
+    for gib, statement in enumerate([f"ALTER TABLE t ALTER id TYPE {new}", "DELETE FROM t WHERE id::int > 2"], 1):
         change(source, statement)
         wait_delivered(node, 2)
         assert kept(upserts) == added_up(changes) == sorted(source.upstream.sql("SELECT id::text FROM t"))
-        reconnect(node, "ab")
+        # Any new option has a sink connect again.
+        for name in "ab":
+            node.sql(f"ALTER SINK {name} SET (quota = '{gib}GiB')")
+        wait_delivered(node, 2)
 
 
 def test_a_postgres_sink_waits_with_a_value_that_its_column_would_round(source):

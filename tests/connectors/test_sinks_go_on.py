@@ -21,9 +21,7 @@ def reconnected_sink(node, server, view):
     node.sql(f"CREATE {view}")
     node.sql(f"CREATE SINK s FROM v INTO POSTGRES (connection = '{server.url}', table = 'copy', key = 'id')")
     wait_delivered(node)
-    node.sql("ALTER SINK s PAUSE")
-    eventually(lambda: not node.sql("SELECT name FROM system.sinks WHERE nodes <> ''"))
-    node.sql("ALTER SINK s RESUME")
+    node.sql("ALTER SINK s SET (quota = '1GiB')")
     wait_delivered(node)
     return source
 

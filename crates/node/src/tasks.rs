@@ -18,6 +18,8 @@ pub struct TaskStatus {
     pub position: String,
     /// The age of the oldest change that it has yet to deliver, or may have.
     pub lag_ms: u64,
+    /// For a Kafka source: its table has all that the task's partitions had so long ago.
+    pub complete_ms_ago: Option<u64>,
     pub error: Option<String>,
     /// Those that it has delivered on this node.
     pub records: u64,
@@ -29,6 +31,8 @@ pub struct TaskReport {
     pub status: TaskStatus,
     /// `None` if it had caught up.
     pub behind_since: Option<SystemTime>,
+    /// As [`TaskStatus::complete_ms_ago`].
+    pub complete_at: Option<Instant>,
     pub reported: Instant,
     /// How often it has found itself up to date, or further than before. Only a PostgreSQL source counts that.
     pub steps: u64,
@@ -41,7 +45,13 @@ impl Tasks {
     /// Lists a task that is starting.
     pub fn add(&self, connector: u64, index: u32) {
         let status = TaskStatus { connector, index, state: "starting".to_owned(), ..TaskStatus::default() };
-        let report = TaskReport { status, behind_since: Some(SystemTime::now()), reported: Instant::now(), steps: 0 };
+        let report = TaskReport {
+            status,
+            behind_since: Some(SystemTime::now()),
+            complete_at: None,
+            reported: Instant::now(),
+            steps: 0,
+        };
         self.0.lock().insert((connector, index), report);
     }
 
@@ -70,14 +80,15 @@ impl Tasks {
     }
 
     pub(crate) fn statuses(&self) -> Vec<TaskStatus> {
-        let current = |TaskReport { status, behind_since, reported, .. }: &TaskReport| {
+        let current = |TaskReport { status, behind_since, complete_at, reported, .. }: &TaskReport| {
             let mut status = status.clone();
             let mut lag = behind_since.and_then(|since| since.elapsed().ok()).unwrap_or_default();
             if reported.elapsed() >= MAX_SILENCE && status.error.is_none() {
                 "stalled".clone_into(&mut status.state);
                 lag = lag.max(reported.elapsed());
             }
-            TaskStatus { lag_ms: lag.as_millis() as u64, ..status }
+            let complete_ms_ago = complete_at.map(|moment| moment.elapsed().as_millis() as u64 + 1);
+            TaskStatus { lag_ms: lag.as_millis() as u64, complete_ms_ago, ..status }
         };
         self.0.lock().values().map(current).collect()
     }

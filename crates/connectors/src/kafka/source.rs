@@ -191,8 +191,12 @@ impl<'a> Source<'a> {
         }
         self.tombstone_life = survey.tombstone_life.unwrap_or(self.tombstone_life);
         self.unreached.truncate(MAX_UNREACHED_SURVEYS);
-        self.unreached.push_back((began, survey.ends));
-        self.open_partitions(count).await
+        self.open_partitions(count).await?;
+        // It says nothing of a partition that it has only just found.
+        if survey.read.len() == self.partitions.len() {
+            self.unreached.push_back((began, survey.ends));
+        }
+        Ok(())
     }
 
     async fn write(&mut self, number: i32, stretch: Stretch) -> Result<(), Failure> {
@@ -297,6 +301,8 @@ impl<'a> Source<'a> {
         while let Some((when, ends)) = self.unreached.pop_front_if(|(_, ends)| is_reached(ends)) {
             let surveyed = self.partitions.iter_mut().filter(|(number, _)| ends.contains_key(number));
             surveyed.for_each(|(_, partition)| partition.was_complete_at(when));
+            let complete_at = when.elapsed().ok().and_then(|age| Instant::now().checked_sub(age));
+            self.task.node.tasks().update(self.task.connector.id, self.task.index, |it| it.complete_at = complete_at);
         }
         for partition in self.partitions.values_mut() {
             partition.save_horizon(self.tombstone_life).await?;

@@ -3,6 +3,7 @@
 //! A time that is ahead of the cluster's clock does not count until the clock reaches it. To cap it by the clock would not do: one
 //! wild row would then close every window of a history that is being replayed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,19 +12,15 @@ use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use node::{Node, Reading};
 use repr::RelationId;
-use sql::{Catalog, ConnectorObject, Micros, Relation, Result, Source};
-
-use crate::monitor::ConnectorRow;
+use sql::{Catalog, Micros, Relation, Result, Source};
 
 /// A change to the catalog makes any other that is being planned start over. So a watermark that rises all the time, and closes no
 /// window, is committed only this often.
 const MAX_DELAY: Duration = Duration::from_secs(5);
 /// A scan of the whole table is given one part in this many of the time.
 const REST_A_SCAN_TIME: u32 = 10;
-/// To learn a source's lag asks every node.
+/// To learn how far a source has come asks every node.
 const SOURCE_PERIOD: Duration = Duration::from_secs(1);
-/// A source looks for its topic's ends each second, so a lag of zero says nothing of the time since.
-const UNSURVEYED: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Newest {
@@ -109,9 +106,11 @@ impl Newest {
             return None;
         }
         *asked = Instant::now();
-        let rows = ConnectorRow::all(ConnectorObject::Source, catalog, &node.status().await.nodes);
-        let lag_ms = rows.iter().find(|row| row.name == source.name && row.state == "running")?.lag_ms?;
-        let time = (Duration::from_millis(lag_ms) + UNSURVEYED < *asked - *seen).then_some(*time)?;
+        let (status, waited) = (node.status().await, *asked - *seen);
+        let tasks = status.nodes.iter().flat_map(|node| &node.tasks).filter(|task| task.connector == source.id);
+        let complete = tasks.filter(|task| task.complete_ms_ago.is_some_and(|ms| Duration::from_millis(ms) < waited));
+        let complete = BTreeSet::from_iter(complete.map(|task| task.index));
+        let time = (0..source.tasks).all(|index| complete.contains(&index)).then_some(*time)?;
         self.pending = None;
         Some(time)
     }

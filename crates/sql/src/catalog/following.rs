@@ -198,25 +198,4 @@ impl Catalog {
         let is_it = |it: &&Arc<Definition>| it.id == id || it.lineage() == id && it.is_visible();
         self.set_aside.keys().rev().map(|id| &self.definitions[id]).find(is_it).map(|it| self.set_aside_error(it.id))
     }
-
-    /// Where `version` has a column of `own`, if a source has changed its type to one that holds the same numbers or more, or back.
-    /// A cast between the two then fails, or is exact.
-    pub(crate) fn widened_counterpart(
-        &self,
-        version: &Arc<Relation>,
-        own: &Relation,
-        position: usize,
-    ) -> Option<usize> {
-        let found = version.position_of(own.column_ids[position])?;
-        let (theirs, ours) = (version.schema.field(found), own.schema.field(position));
-        let scale = |number: &SqlType| match number {
-            SqlType::Decimal(_, scale) | SqlType::WideDecimal(_, scale) => Some(i32::from(*scale)),
-            other => other.is_integer().then_some(0),
-        };
-        let (from, to) = (SqlType::of_field(theirs), SqlType::of_field(ours));
-        let is_exact = scale(&from).is_some_and(|from| to == SqlType::Numeric || scale(&to) >= Some(from));
-        let is_same = version.form != Form::View || theirs.name() == ours.name();
-        let is_of_source = || self.with_all_inputs([version]).values().any(|it| self.source_of(it.lineage).is_some());
-        (is_exact && is_same && is_of_source()).then_some(found)
-    }
 }

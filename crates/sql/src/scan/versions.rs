@@ -106,10 +106,14 @@ impl Scan {
 
     /// Where `version` has the column at `position`, if a source has only given it more or fewer digits, which this scan can't tell.
     fn widened_counterpart(&self, catalog: &Catalog, version: &Arc<Relation>, position: usize) -> Option<usize> {
-        let found = catalog.widened_counterpart(version, &self.relation, position)?;
-        let [theirs, ours] = [version.schema.field(found), self.relation.schema.field(position)].map(SqlType::of_field);
-        let is_alike = self.scalars().all(|scalar| ignores_width(scalar, position, false));
-        (differ_only_in_width(&theirs, &ours) && is_alike).then_some(found)
+        let found = version.position_of(self.relation.column_ids[position])?;
+        let (theirs, ours) = (version.schema.field(found), self.relation.schema.field(position));
+        let is_of_source =
+            || catalog.with_all_inputs([version]).values().any(|it| catalog.source_of(it.lineage).is_some());
+        let is_widened = differ_only_in_width(&SqlType::of_field(theirs), &SqlType::of_field(ours))
+            && (version.is_table() || theirs.name() == ours.name())
+            && self.scalars().all(|scalar| ignores_width(scalar, position, false));
+        (is_widened && is_of_source()).then_some(found)
     }
 
     fn lost(&self, position: usize, version: &Relation) -> Error {
