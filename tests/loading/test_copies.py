@@ -75,10 +75,11 @@ def test_an_emptied_table_takes_the_same_bytes_under_a_new_name_once(db, load, t
         assert numbers(db).count(1) == 1
 
 
-def test_a_copy_is_refused_after_a_restore(cluster, db, load, tmp_path):
+@pytest.mark.parametrize("clear", ["DROP TABLE t", "TRUNCATE t"])
+def test_a_copy_is_refused_after_a_restore(cluster, db, load, tmp_path, clear):
     load(write(tmp_path / "a.csv", 1))
     deltrie("dump", tmp_path / "dump", "--at", cluster[0].address).check_returncode()
-    db.execute("DROP TABLE t")
+    db.execute(clear)
     deltrie("load", tmp_path / "dump", "--at", cluster[0].address).check_returncode()
     assert "the same bytes were loaded" in load(write(tmp_path / "b.csv", 1), status=1)
 

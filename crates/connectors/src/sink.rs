@@ -234,7 +234,12 @@ fn start_of<D: Destination>(
         }
         Some(delivered) if delivered.sink.id == sink.id => Err(Failure::Stop(error(
             "the sink has been restored from a backup, and its destination has the changes of the original",
-            "Create it again, with a new topic.",
+            match D::SNAPSHOT_REPLACES_ALL {
+                true => {
+                    "The original is still connected. Drop that, or say ALTER SINK ... SET (replace = true), and RESUME."
+                }
+                false => "Create it again, with a new topic.",
+            },
         ))),
         Some(_) => Err(Failure::Stop(occupied("another sink has written to the destination"))),
         None if D::SNAPSHOT_REPLACES_ALL => Ok(Start::Snapshot),

@@ -297,6 +297,14 @@ impl Destination for Table {
                 ownership.check_free(client, owner.as_ref(), &catalog).await?;
             }
         }
+        // A trial restore must not take the table from its original.
+        if let Some(original) = owner.as_ref().filter(|owner| owner.sink.id == sink.id && owner.sink != sink)
+            && task.connector.is_from_backup
+            && !replaces
+            && original.is_connected(client).await?
+        {
+            return Ok((table, Some(original.delivered())));
+        }
         let (name, measure) = (&task.connector.name, statements.measure());
         let delivered = ownership.take(client, name, sink, owner.as_ref(), &measure, replaces).await?;
         let review = review::until_changed(Server::of(&task.options)?, ownership.clone(), measure);

@@ -50,8 +50,8 @@ pub struct File {
     stamp: Stamp,
 }
 
-/// A file's length, and the time of its last change of any kind. Unlike that of its modification, no program can set it back.
-type Stamp = (u64, i64, i64);
+/// A file's length, and the times of its last modification and change of status. No program can set the second back.
+type Stamp = (u64, [i64; 4]);
 
 /// A file under one label.
 struct Load {
@@ -319,5 +319,5 @@ fn quoted(word: &str) -> String {
 }
 
 fn stamp(metadata: Metadata) -> Stamp {
-    (metadata.len(), metadata.ctime(), metadata.ctime_nsec())
+    (metadata.len(), [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()])
 }

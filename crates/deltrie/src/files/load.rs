@@ -89,9 +89,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let truncated = last_truncated(&mut cluster.client(0), table).await?;
     let last_emptied = last_emptied.value.max(truncated);
-    let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files, last_emptied).await;
+    // A restore may have brought back what was loaded before then.
+    let refills = Refills::of(&mut cluster.client(0), table).await?;
+    let all_gone_at = last_emptied.filter(|time| !refills.any_after(*time));
+    let earlier = Earlier::of(cluster.client(0), table, &label, &options, &files, all_gone_at).await;
     let earlier = earlier.context("cannot list the loads of earlier releases")?;
-    let contents = Contents { client: cluster.client(0), table, last_emptied };
+    let contents = Contents { client: cluster.client(0), table, last_emptied: all_gone_at };
     let mut run = Run {
         cluster: &cluster,
         definition: table,
@@ -172,7 +175,7 @@ impl Run<'_> {
     async fn note_contents(&mut self, files: &[File]) -> Result<()> {
         for file in files {
             let loaded_at = self.labels.finished_at(file).await?.or(self.earlier.finished_at(file).await?);
-            if loaded_at > self.last_emptied {
+            if loaded_at > self.contents.last_emptied {
                 self.contents.record(file).await?;
             }
         }

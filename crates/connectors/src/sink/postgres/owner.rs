@@ -274,7 +274,7 @@ impl Ownership {
 
 impl Owner {
     /// Nothing else shows that another cluster's sink still exists.
-    async fn is_connected(&self, client: &Client) -> Result<bool> {
+    pub async fn is_connected(&self, client: &Client) -> Result<bool> {
         let (writer, began) = (escape_literal(&self.writer), Instant::now());
         while ask(client, &format!("EXISTS (SELECT FROM pg_stat_activity WHERE application_name = {writer})")).await? {
             if began.elapsed() > DEPARTURE {

@@ -18,7 +18,7 @@ pub struct SameBytes(String);
 pub struct Contents<'a> {
     pub client: Client,
     pub table: &'a Definition,
-    /// The last time at which the table is known to have been empty.
+    /// Nothing that was loaded up to this time is left.
     pub last_emptied: Option<u64>,
 }
 
