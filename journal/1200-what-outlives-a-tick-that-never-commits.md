@@ -41,4 +41,4 @@ Entering could have lowered a `since` that was too late. That is right for an em
 
 ## Why the tests missed it
 
-The test of recomputation reached the bad state in 8 seeds of 32. For a wrong row it then needed a merge before the reader's next round, which takes little history, a merge for small gains, and a view on the emptied one. It drew none of those. Now one test draws all its circumstances from the seed (`tests/recomputation/simulation/extremes.rs`).
+The test of recomputation reached the bad state in 8 seeds of 32, and passed. A wrong row also takes a view on the emptied one, and a merge before that view's next round, and the clamp hid the rest. Now one test draws all its circumstances from the seed (`tests/recomputation/simulation/extremes.rs`), and [here is what it finds](1202-can-the-seeded-tests-find-these-bugs.md).

@@ -10,6 +10,6 @@ Reading for the same mistake found one more, which was not reproduced. An owner 
 
 **Fix:** Each round's message says which hot keys its senders went by (`node::read::push::layouts`), from the function that fetches use. If any two differ, the rows are left out, and the subscriber fetches them. A dropped view's rows are always left out. Rounds now assert that their spans follow one another, that no view is read beyond its frontier, and in the tests' build that owners serve each feed from where it stands.
 
-**Test:** `tests/subscriptions/test_owners_that_differ.py`.
+**Test:** `tests/subscriptions/test_owners_that_differ.py`, and the simulation's planted mistake `UncomparedHotKeys`.
 
 **Cost:** A byte or two in each message, and some 50 for each followed relation that has a hot key.

@@ -6,7 +6,7 @@
 
 **Cause:** An error row is kept in the view whose expression failed, and a read looks for one in all that its view is made from. But it checked only its own view's `since`. A snapshot drops each arrangement's unheld history by its size, so the small total kept the time and the large view did not, and its error had cancelled.
 
-The other end had the same gap. A new owner can have the total from its tail, further than it has the view beneath, and then read it before the error has been computed again.
+The other end had the same gap. A new owner can have the total from its tail, further than it has the view beneath, and then read it before the error has been computed again. That was found by reading, and then shown by a seed.
 
 **Fix:** A view can be read only at the times that all the views which it is made from have (`dataflow::worker::reading`). An earlier one is too old, and a later one is waited for.
 

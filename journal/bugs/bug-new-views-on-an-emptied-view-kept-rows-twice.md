@@ -8,6 +8,6 @@
 
 **Fix:** History is given up only at a commit. A worker asserts on entering a generation that it has nothing of a later tick, and the clamp is an assertion. [What else a tick can set](../1200-what-outlives-a-tick-that-never-commits.md) was gone through too.
 
-**Test:** `views_and_their_changes_are_right_at_every_readable_time_whatever_meets_whatever` in `crates/dataflow/tests/recomputation`. With the old rule and the clamp it finds wrong rows by itself.
+**Test:** `views_and_their_changes_are_right_at_every_readable_time_whatever_meets_whatever` in `crates/dataflow/tests/recomputation`. With the old rule, 3 seeds of 40 fail the assertion. [Wrong rows are much rarer](../1202-can-the-seeded-tests-find-these-bugs.md).
 
 **Cost:** None that we expect. A failed view's history goes up to one tick later.

@@ -28,7 +28,7 @@ pub trait StepMemory: Send + Sync {
     fn release(&self, bytes: usize);
     /// What a step may hold without asking.
     fn free_bytes(&self) -> usize {
-        FREE_BYTES
+        host::scaled(FREE_BYTES as u64) as usize
     }
     /// Work that can be cut, such as a build, is cut so that one worker holds about this much of it at a time.
     fn work_bytes(&self) -> usize {

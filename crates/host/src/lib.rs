@@ -44,6 +44,8 @@ pub enum Bug {
     TrustedCut,
     /// A tick counts as saved, though the store entered another generation while it was being written.
     OvertakenAppend,
+    /// Records that should share a sync get none.
+    UnsyncedGroup,
     /// Of the records that share a sync, only the first has its rows.
     HollowGroup,
     /// A tick whose sealing was put off answers more input than its workers are given.
@@ -62,16 +64,35 @@ pub enum Bug {
     EarlyRows,
     /// A subscriber's node overlooks that some of its rows were left out.
     SilentOmission,
+    /// A message that is trimmed on its way does not say whose rows it has lost.
+    SilentTrimming,
+    /// Owners' pushed rows are put together, though they went by different hot keys.
+    UncomparedHotKeys,
     /// A subscriber that joins a feed does not fetch what it has missed.
     UnfetchedGap,
     /// A long write claims its table beside a lock on one of its own keys.
     ClaimedLockedKeys,
 }
 
+/// A moment at which a delay or a death would be too rare if it were left to chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// A sync of the log has ended, and the next has yet to take the records that wait.
+    BetweenSyncs,
+    /// Several ticks' records have just shared a sync.
+    SharedSync,
+    /// An owner has sent some of an arrangement's changes, and has yet to say that they are all.
+    AmidChanges,
+    /// An owner is about to take its pictures for a round of pushes.
+    BeforePush,
+}
+
 /// The world around simulated nodes. Each call is on behalf of the node that is running.
 pub trait Simulator: Sync {
     /// How long the next piece of work on another thread takes.
     fn work_time(&self) -> Duration;
+    /// How long the node stays at `moment`.
+    fn delay_at(&self, moment: Moment) -> Duration;
     fn listen(&self) -> Arrivals;
     fn connect(&self, host: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
     fn resident_bytes(&self) -> u64;
@@ -110,6 +131,13 @@ pub fn has_planted_bug() -> bool {
 /// A threshold of size. The simulation lowers it, so that a few rows take the paths that millions would.
 pub fn scaled(threshold: u64) -> u64 {
     simulator().map_or(threshold, |simulator| threshold.div_ceil(simulator.scale_divisor()))
+}
+
+/// Lets the simulation aim a fault at `moment`. It takes no time otherwise.
+pub async fn reach(moment: Moment) {
+    if let Some(delay) = simulator().map(|simulator| simulator.delay_at(moment)).filter(|delay| !delay.is_zero()) {
+        tokio::time::sleep(delay).await;
+    }
 }
 
 /// As [`tokio::task::spawn_blocking`]: `work` is done even if the handle is dropped.

@@ -8,6 +8,7 @@ mod events;
 mod keys;
 mod lookups;
 mod replaced;
+pub mod stacked;
 mod staged;
 mod subscribers;
 
@@ -71,11 +72,21 @@ enum Role {
     Timekeeper,
     Replacer,
     KeyHolder,
+    Rebuilder,
+    StackReader,
 }
 
 impl Role {
     fn reads_views(self) -> bool {
-        matches!(self, Self::Reader | Self::Subscriber(_) | Self::KeyedReader | Self::Stager | Self::Timekeeper)
+        matches!(
+            self,
+            Self::Reader
+                | Self::Subscriber(_)
+                | Self::KeyedReader
+                | Self::Stager
+                | Self::Timekeeper
+                | Self::StackReader
+        )
     }
 }
 
@@ -90,7 +101,8 @@ fn altered(catalog: &Catalog, text: &str) -> Result<sql::Altered> {
 }
 
 fn is_paused(relation: &str, error: &sql::Error) -> bool {
-    SLICED[..2].contains(&relation) && error.message == sql::Error::paused(relation).message
+    (SLICED[..2].contains(&relation) || stacked::may_be_paused(relation))
+        && error.message == sql::Error::paused(relation).message
 }
 
 fn statement(text: &str) -> Result<sql::Alter> {
@@ -135,6 +147,11 @@ impl Clients {
         if std::env::var_os("SIMULATION_LOOKUPS").is_some() {
             (0..3).for_each(|_| clients.clone().keep_connected(world, Role::KeyedReader, None));
         }
+        if stacked::is_on() {
+            for role in [Role::Rebuilder, Role::StackReader, Role::StackReader] {
+                clients.clone().keep_connected(world, role, None);
+            }
+        }
         clients
     }
 
@@ -167,6 +184,8 @@ impl Clients {
                     Role::Timekeeper => clients.use_event_time(&node).await,
                     Role::Replacer => clients.replace_large_rows(&node).await,
                     Role::KeyHolder => clients.hold_a_key(&node).await,
+                    Role::Rebuilder => clients.build_again(&node).await,
+                    Role::StackReader => clients.read_stacked(&node).await,
                     Role::KeyedWriter => clients.write_by_key(&node).await,
                     Role::KeyedReader => clients.look_up(&node).await,
                 };
@@ -185,6 +204,7 @@ impl Clients {
             };
             let views = Vec::from_iter(sliced.iter().enumerate().map(view));
             let lasting = RELATIONS.into_iter().zip(TABLES.into_iter().chain(VIEWS));
+            let lasting = lasting.chain(stacked::VIEWS.into_iter().filter(|_| stacked::is_on()));
             for (name, text) in lasting.chain(sliced.iter().copied().zip(views.iter().map(String::as_str))) {
                 let nothing = || sql::Altered { catalog: None, created: None, notices: Vec::new() };
                 node.alter(|it| if it.relation(name).is_ok() { Ok(nothing()) } else { altered(it, text) }).await?;
@@ -283,8 +303,10 @@ impl Clients {
         assert!(as_of.is_some() || time >= known, "a read is at {time}, though {known} was complete before it began");
         let named = reading.catalog().relation(relation)?;
         reading.catalog().check_existed(std::slice::from_ref(named), time)?;
-        let batches: Vec<_> = reading.scan(Arc::new(Scan::everything(named)?)).try_collect().await?;
-        let rows = each_once(&batches);
+        let rows = match reading.scan(Arc::new(Scan::everything(named)?)).try_collect::<Vec<_>>().await {
+            Err(error) if error.sqlstate == SqlState::DIVISION_BY_ZERO => stacked::failure(),
+            batches => each_once(&batches?),
+        };
         self.record(|state| state.history.answer(time, relation, rows));
         Ok(())
     }

@@ -44,6 +44,8 @@ pub struct Health {
     /// The chance that a step of work takes any time, and the longest that it then takes.
     pub slowness: (f64, Duration),
     pub chance_of_failed_sync: f64,
+    /// Whether it is now and then late for a round of pushes, while its ticks go on.
+    pub is_late_for_pushes: bool,
     /// What its process is told is in use. Writes and allocations succeed all the same.
     pub used_memory_bytes: u64,
     pub used_disk_bytes: u64,
@@ -54,6 +56,8 @@ pub struct Trap {
     pub syncs_left: u32,
     /// Syncs of directories are rare, and each is at a delicate point.
     pub counts_only_directories: bool,
+    /// Syncs are counted only once the node has reached this.
+    pub awaits: Option<host::Moment>,
 }
 
 thread_local! {
@@ -140,6 +144,7 @@ pub fn sync(descriptor: BorrowedFd) -> bool {
     let metadata = file.metadata().expect("an open file has metadata");
     own(|it| {
         if let Some(trap) = &mut it.trap
+            && trap.awaits.is_none()
             && (metadata.is_dir() || !trap.counts_only_directories)
         {
             if trap.syncs_left == 0 {
@@ -194,6 +199,23 @@ impl host::Simulator for Simulator {
     fn work_time(&self) -> Duration {
         let (probability, longest) = health().slowness;
         if chance(probability) { up_to(longest) } else { Duration::ZERO }
+    }
+
+    fn delay_at(&self, moment: host::Moment) -> Duration {
+        let springs_trap = own(|it| it.trap.as_mut()?.awaits.take_if(|awaited| *awaited == moment)).is_some();
+        let awaited = own(|it| it.trap?.awaits);
+        match moment {
+            // Both of the ticks that can be open then wait for the log.
+            host::Moment::BetweenSyncs if awaited == Some(host::Moment::SharedSync) => return up_to(ms(800)),
+            host::Moment::SharedSync if springs_trap => count("traps after a shared sync", 1),
+            host::Moment::AmidChanges if springs_trap => {
+                count("traps in mid-answer", 1);
+                return ms(2000);
+            }
+            host::Moment::BeforePush if health().is_late_for_pushes && chance(0.2) => return up_to(ms(2000)),
+            _ => {}
+        }
+        Duration::ZERO
     }
 
     fn listen(&self) -> host::Arrivals {

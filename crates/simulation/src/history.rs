@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use node::Time;
 
+use crate::clients::stacked;
 use crate::context::{chance, count, digest, draw};
 
 /// Rows and their counts, none of which is zero.
@@ -180,6 +181,7 @@ impl History {
             }
             let mut expected = match *relation {
                 "notes" => tables.notes(&self.inserts, *time, rows),
+                _ if stacked::has(relation) => stacked::compute(relation, *time, &tables.regions, &tables.orders),
                 _ => tables.compute(relation),
             };
             expected.retain(|row, _| match *filter {

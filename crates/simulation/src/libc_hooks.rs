@@ -18,7 +18,7 @@ use crate::context;
 /// The steady clock at the start, from which any wait can be subtracted.
 const UPTIME: Duration = Duration::from_secs(1_000_000);
 /// The time of day at the start.
-const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+pub const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 /// Tasks that keep yielding to each other must not keep time from passing. So many rounds of them take [`BUSY_TIME`].
 const MAX_BUSY_ROUNDS: u32 = 200;
 const BUSY_TIME: Duration = Duration::from_millis(1);

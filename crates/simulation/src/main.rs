@@ -16,6 +16,8 @@
 //! | `SIMULATION_STAGED` | if set, adds clients that replace two tables by staged writes |
 //! | `SIMULATION_EVENTS` | if set, adds clients that write events, and race to raise their watermark, close windows and expire them |
 //! | `SIMULATION_REPLACED` | if set, adds producers that replace large rows, and transactions that lock single ones |
+//! | `SIMULATION_STACKED` | if set, adds views of the clock, that fail, and that are built again, with others on them; owners are late for pushes, die in mid-answer, and run out of memory |
+//! | `SIMULATION_SHARED_SYNCS` | if set, each storm begins with a blackout just after ticks have shared a sync on a disk that it leaves unharmed |
 //! | `SIMULATION_UNSAVED` | if set, one node can't write snapshots during each storm, and one that is drained never can |
 //! | `SIMULATION_CROWDED` | if set, the first storm meets a machine that is being relieved, as it does anyway in one seed of ten |
 //! | `SIMULATION_BUG` | plants a [`host::Bug`], by its name, and stops at the first seed that fails; not in a release build |

@@ -15,12 +15,13 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 16] = [
+const BUGS: [Bug; 19] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
     Bug::UnsyncedPublication,
     Bug::TrustedCut,
+    Bug::UnsyncedGroup,
     Bug::HollowGroup,
     Bug::DroppedLateInput,
     Bug::UncheckedVote,
@@ -30,6 +31,8 @@ const BUGS: [Bug; 16] = [
     Bug::OvertakenView,
     Bug::EarlyRows,
     Bug::SilentOmission,
+    Bug::SilentTrimming,
+    Bug::UncomparedHotKeys,
     Bug::UnfetchedGap,
     Bug::ClaimedLockedKeys,
 ];

@@ -3,6 +3,8 @@
 //! A run is a few storms, each of which begins on a cluster that is whole. Crashes, losses of power, pauses and cuts are
 //! unlimited. Disks keep to the fault budget: a storm harms those of fewer machines than there are copies.
 
+mod aimed;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -11,19 +13,21 @@ use std::time::Duration;
 use host::Bug;
 use node::Init;
 
-use crate::clients::Clients;
+use crate::clients::{Clients, stacked};
 use crate::context::{self, Health, NodeId, Simulator, Trap, chance, count, draw, ms, pick, up_to};
 use crate::disk::Image;
 use crate::history::PRODUCERS;
 use crate::libc_hooks::{self, DISK_BYTES, now};
 use crate::network;
-use crate::world::{Event, MEMORY_BYTES, Shape, World, address_of, folder_of};
+use crate::world::{Event, Shape, World, address_of, folder_of};
 
 /// Nodes, and nodes on each machine. Small clusters are cheap, so they come up more often.
 const SIZES: [(usize, usize); 11] =
     [(2, 1), (2, 1), (3, 1), (3, 1), (3, 1), (3, 1), (3, 1), (4, 1), (4, 1), (5, 1), (4, 2)];
 /// A node that kept failing may be left out for over a minute, and then has shards to fill.
 const MAX_REPAIR_TIME: Duration = Duration::from_secs(180);
+/// A view that has been emptied is tried again within five minutes.
+const MAX_EMPTIED_TIME: Duration = Duration::from_secs(330);
 /// A disk counts as bad until its node has been ready for this long.
 const READY_TIME: Duration = Duration::from_secs(2);
 /// Damage that nobody has seen counts until the scrub has found it, which takes a pass and the wait before one.
@@ -73,12 +77,15 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         has_zones: seed % 5 == 4,
         workers: pick(&[&[1][..], &[1], &[1], &[2], &[1, 3, 2, 1]]),
         copies: draw(2..=max_copies),
+        // A small node's messages are short, so that pushed rows are trimmed on their way.
+        memory_bytes: if stacked::is_on() { pick(&[256 << 20, 1 << 30, 16 << 30]) } else { 16 << 30 },
         timer_slack_ms: pick(&[1, 7, 17, 17]),
     };
     let scale_divisor = pick(&[1, 256, 256, 1024, 1024, 1024, 1024, 4096]);
     let spill_budget_bytes = [None, Some(0), None, Some(32 << 10)][seed as usize % 4];
     host::install(Box::leak(Box::new(Simulator { scale_divisor, spill_budget_bytes, bug })));
-    let cpu_time_a_reading = pick(&[ms(0), ms(0), ms(1) / 10, ms(5)]);
+    // At 5 ms, planning the view of the clock would pass its limit.
+    let cpu_time_a_reading = pick(&[ms(0), ms(0), ms(1) / 10, if stacked::is_on() { ms(1) / 2 } else { ms(5) }]);
     libc_hooks::set_cpu_time_a_reading(cpu_time_a_reading);
     network::with(|network| network.max_delay = pick(&[ms(1) / 5, ms(2), ms(20)]));
     tracing::info!(?shape, scale_divisor, spill_budget_bytes, ?cpu_time_a_reading, "seed {seed}");
@@ -90,7 +97,11 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         members: BTreeSet::new(),
         has_grown: false,
         drained: None,
-        usual_health: Health { slowness: pick(&[(0.0, ms(0)), (0.02, ms(50)), (0.2, ms(4))]), ..Health::default() },
+        usual_health: Health {
+            slowness: pick(&[(0.0, ms(0)), (0.02, ms(50)), (0.2, ms(4))]),
+            is_late_for_pushes: stacked::is_on(),
+            ..Health::default()
+        },
         bad_clock: draw(0..nodes),
         backups: BTreeMap::new(),
         harmed: BTreeSet::new(),
@@ -116,7 +127,7 @@ pub fn run(seed: u64, bug: Option<Bug>) {
             scenario.drain();
         }
         // The budget of a cluster that is shrinking is that of its smaller self.
-        scenario.storm(scenario.drained.is_none() && chance(0.5));
+        scenario.storm(scenario.drained.is_none() && (aimed::follows_shared_syncs() || chance(0.5)));
     }
     scenario.await_repair();
     scenario.finish();
@@ -265,6 +276,9 @@ impl Scenario {
         if std::env::var_os("SIMULATION_LOOKUPS").is_some() && chance(0.3) {
             return self.unsettle_reads(node);
         }
+        if stacked::is_on() && chance(0.6) {
+            return self.unsettle_views(node, lasts);
+        }
         match draw(0..24) {
             0..3 => self.crash(node, vec![node], World::kill, lasts, |_| {}),
             3..6 => self.crash(node, self.members_on_machine_of(node), World::power_off, lasts, |_| {}),
@@ -287,7 +301,7 @@ impl Scenario {
             }
             16 | 20..23 => {
                 let health = context::of(node, |it| {
-                    worsen(&mut it.health);
+                    worsen(&mut it.health, self.world.shape.memory_bytes);
                     it.health
                 });
                 tracing::info!("n{node} now has {health:?}");
@@ -355,21 +369,32 @@ impl Scenario {
         lasts: Duration,
         meanwhile: impl FnOnce(&mut World) + 'static,
     ) {
-        let restart = |&node: &NodeId| self.later(up_to(lasts), move |world| world.start(node));
-        let restarts = Vec::from_iter(nodes.iter().map(restart));
-        let death = move |world: &mut World| {
-            nodes.into_iter().for_each(|node| stop(world, node));
-            meanwhile(world);
-            restarts.into_iter().for_each(|restart| restart(world));
-        };
+        let death = self.death(nodes, stop, lasts, meanwhile);
         match draw(0..3) {
             0 => death(&mut self.world),
             kind => {
                 let counts_only_directories = kind == 1;
                 let syncs_left = if counts_only_directories { draw(0..3) } else { draw(0..20) };
-                self.world.set_trap(trigger, Some(Trap { syncs_left, counts_only_directories }), death);
+                self.world.set_trap(trigger, Some(Trap { syncs_left, counts_only_directories, awaits: None }), death);
             }
         }
+    }
+
+    /// An event that stops `nodes`. They start again within `lasts`.
+    fn death(
+        &self,
+        nodes: Vec<NodeId>,
+        stop: fn(&mut World, NodeId),
+        lasts: Duration,
+        meanwhile: impl FnOnce(&mut World) + 'static,
+    ) -> Event {
+        let restart = |&node: &NodeId| self.later(up_to(lasts), move |world| world.start(node));
+        let restarts = Vec::from_iter(nodes.iter().map(restart));
+        Box::new(move |world| {
+            nodes.into_iter().for_each(|node| stop(world, node));
+            meanwhile(world);
+            restarts.into_iter().for_each(|restart| restart(world));
+        })
     }
 
     fn cut(&mut self, lasts: Duration, is_cut: impl Fn(NodeId, NodeId) -> bool) {
@@ -393,7 +418,7 @@ impl Scenario {
         let machines = Vec::from_iter((1..self.world.shape.copies).map(|_| self.victim()));
         let harmed = BTreeSet::from_iter(machines.iter().flat_map(|node| self.members_on_machine_of(*node)));
         self.harmed = harmed.clone();
-        if chance(0.25) {
+        if !aimed::follows_shared_syncs() && chance(0.25) {
             tracing::info!("damage the files of {harmed:?} while they run");
             // The Raft log is scrubbed only while its node has a seat, so damage to it might count for ever.
             return harmed
@@ -417,6 +442,9 @@ impl Scenario {
             }
             harmed.into_iter().for_each(|node| harm_disk(node, &backups[&node]));
         };
+        if aimed::follows_shared_syncs() {
+            return self.black_out_after_a_shared_sync(harm, &has_happened);
+        }
         let trigger = pick(&stopped);
         self.crash(trigger, stopped, World::power_off, up_to(pick(&[ms(300), ms(5000)])), harm);
         // A later fault must not come first, or the cluster would no longer be whole.
@@ -443,8 +471,12 @@ impl Scenario {
     }
 
     /// Runs until `problem` is gone, which it must be in time.
-    fn run_while(&mut self, mut problem: impl FnMut(&Self) -> Option<String>) {
-        let deadline = now() + MAX_REPAIR_TIME;
+    fn run_while(&mut self, problem: impl FnMut(&Self) -> Option<String>) {
+        self.run_for_at_most(MAX_REPAIR_TIME, problem);
+    }
+
+    fn run_for_at_most(&mut self, limit: Duration, mut problem: impl FnMut(&Self) -> Option<String>) {
+        let deadline = now() + limit;
         while let Some(problem) = problem(self) {
             assert!(now() < deadline, "service has not come back: {problem}");
             self.world.run_for(LOOK_PERIOD);
@@ -514,6 +546,10 @@ impl Scenario {
             waiting.map(|producer| format!("producer {producer} is not answered"))
         });
         let node = pick(&self.staying_members());
+        if stacked::is_on() {
+            let built = self.clients.await_views(&mut self.world, node);
+            self.run_for_at_most(MAX_EMPTIED_TIME, |_| (!built.is_finished()).then(|| "a view stays empty".to_owned()));
+        }
         self.read_everything(node);
         self.clients.state().history.check();
         if chance(CHANCE_OF_AWAITING_COMPACTION) {
@@ -526,12 +562,12 @@ impl Scenario {
     }
 }
 
-fn worsen(health: &mut Health) {
+fn worsen(health: &mut Health, memory_bytes: u64) {
     match draw(0..4) {
         0 => health.slowness = (draw(0.0..=1.0), pick(&[ms(20), ms(200), ms(2000)])),
         1 => health.chance_of_failed_sync = pick(&[0.01, 0.1, 1.0]),
         // These fall between the marks at which a node merges harder, refuses inserts, and stops loading shards.
-        2 => health.used_memory_bytes = MEMORY_BYTES / 100 * pick(&[60, 80, 89]),
+        2 => health.used_memory_bytes = memory_bytes / 100 * pick(&[60, 80, 89]),
         // Likewise, where it rewrites snapshots, leaves views out of them, refuses inserts, and writes none.
         _ => health.used_disk_bytes = DISK_BYTES - (pick(&[500, 300, 100, 0]) << 20),
     }

@@ -18,7 +18,6 @@ use crate::libc_hooks::{self, now};
 use crate::network;
 
 const PORT: u16 = 7000;
-pub const MEMORY_BYTES: u64 = 16 << 30;
 
 /// A process that has given up on its disk is started again after this long, as by a service manager.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -35,6 +34,7 @@ pub struct Shape {
     /// The nodes have these numbers of workers in turn.
     pub workers: &'static [usize],
     pub copies: u32,
+    pub memory_bytes: u64,
     /// Timers fire on multiples of this, as a kernel that saves power has them do.
     pub timer_slack_ms: u64,
 }
@@ -164,7 +164,7 @@ impl World {
             workers: self.shape.workers[id % self.shape.workers.len()],
             copies: Some(self.shape.copies),
             sealing_keys: Default::default(),
-            memory_bytes: Some(MEMORY_BYTES),
+            memory_bytes: Some(self.shape.memory_bytes),
             producer_idle_time: Duration::from_secs(7 * 24 * 3600),
             listen_everywhere: false,
             tls: None,

@@ -66,6 +66,18 @@ fn nothing_is_lost_whatever_faults_meet_a_machine_that_gives_its_shards_away_or_
 }
 
 #[test]
+fn views_are_right_though_their_owners_have_computed_them_differently_and_die_in_mid_answer() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..30"), ("SIMULATION_STACKED", "1")]);
+    assert!(passed && output.contains("traps in mid-answer: ") && output.contains("views built again: "), "{output}");
+}
+
+#[test]
+fn nothing_is_lost_in_a_blackout_just_after_ticks_have_shared_a_sync() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..30"), ("SIMULATION_SHARED_SYNCS", "1")]);
+    assert!(passed && output.contains("traps after a shared sync: "), "{output}");
+}
+
+#[test]
 fn a_seed_replays_exactly_whatever_runs_beside_it() {
     // A seed's digest covers every byte on every link, and every answer, each with its moment. Those of seeds are added.
     let digest = |seeds: &str, jobs| -> u64 {
@@ -158,6 +170,21 @@ mod planted {
     #[test]
     fn pushed_rows_that_are_left_out_in_silence_are_caught() {
         is_caught("SilentOmission");
+    }
+
+    #[test]
+    fn a_message_that_is_trimmed_in_silence_is_caught() {
+        is_caught_with("SilentTrimming", &[("SIMULATION_STACKED", "1")]);
+    }
+
+    #[test]
+    fn pushed_rows_of_owners_that_spread_different_keys_are_caught() {
+        is_caught_with("UncomparedHotKeys", &[("SIMULATION_STACKED", "1")]);
+    }
+
+    #[test]
+    fn a_shared_sync_that_is_skipped_is_caught() {
+        is_caught_with("UnsyncedGroup", &[("SIMULATION_SHARED_SYNCS", "1")]);
     }
 
     #[test]

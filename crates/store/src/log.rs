@@ -95,11 +95,12 @@ impl Segment {
     pub fn append(mut self, origin: Origin, stamp: Option<Stamp>, records: &[TickRecord]) -> Result<Self> {
         let write = |bytes, record| write(&self.file, &self.handle, bytes, origin, stamp, record);
         let written = records.iter().try_fold(self.bytes, write);
-        let end =
-            written.and_then(|end| disk::sync(&self.handle, &self.file.path()).map(|()| end)).inspect_err(|_| {
-                // The page cache may hold what the disk does not, and a restart must not find it there.
-                let _ = self.handle.set_len(self.bytes);
-            })?;
+        let skips_sync = records.len() > 1 && crate::is_planted(host::Bug::UnsyncedGroup);
+        let sync = || if skips_sync { Ok(()) } else { disk::sync(&self.handle, &self.file.path()) };
+        let end = written.and_then(|end| sync().map(|()| end)).inspect_err(|_| {
+            // The page cache may hold what the disk does not, and a restart must not find it there.
+            let _ = self.handle.set_len(self.bytes);
+        })?;
         let [from, to] = [self.bytes, end].map(|offset| offset - offset % EVICT_BYTES);
         let _ = disk::hint(&self.handle, Hint::Evict, from..to);
         self.bytes = end;

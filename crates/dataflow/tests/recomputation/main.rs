@@ -288,7 +288,8 @@ fn views_that_keep_long_texts_equal_recomputation_through_failures_and_hot_keys(
 #[test]
 fn views_and_their_changes_are_right_at_every_readable_time_whatever_meets_whatever() {
     let mut seen = Seen::default();
-    for seed in seeds(100) {
+    // The last has a view that is restored further than the one beneath it, which fails meanwhile. Few seeds do.
+    for seed in seeds(100).chain([184]) {
         println!("seed {seed}");
         Simulation::run_extreme(seed, &mut seen);
     }

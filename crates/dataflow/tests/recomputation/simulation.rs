@@ -203,7 +203,10 @@ impl<'a> Simulation<'a> {
                 let recent = self.committed.iter().rev().take(6).choose(&mut self.random).unwrap();
                 self.check(view, Time(recent.now as u64));
             }
-            70..75 if ready && self.extremes.reads_history => self.check_history(),
+            70..73 if ready && self.extremes.reads_history => {
+                let view = *self.views.keys().choose(&mut self.random).unwrap();
+                self.check_history(view);
+            }
             90.. if ready && self.extremes.saves_shards_apart => self.save_some_shards(),
             _ => {
                 let first = self.random.random_range(0..self.workers.len());
@@ -238,6 +241,7 @@ impl<'a> Simulation<'a> {
                     let has_lost_nothing = |id| recomputations.iter().all(|it| it.view != id);
                     let resumed = stats.iter().filter(|stats| stats.built_share < 1.0 && has_lost_nothing(stats.id));
                     self.seen.resumed_builds += resumed.count();
+                    self.check_on_loading();
                 }
                 Event::Rebuilt => self.rebuilding -= 1,
                 Event::Tables { time, batches } => {
@@ -392,6 +396,7 @@ impl<'a> Simulation<'a> {
     fn write(&mut self, table: ArrangementId, world: &mut World) -> (Row, i64) {
         let (mut row, mut diff) = (self.row(table), *[1, 1, 1, 1, 2, -1].choose(&mut self.random).unwrap());
         if table == LATEST {
+            row = self.mistake_or_correction(world).unwrap_or(row);
             world.latest.retain(|old, _| old[0] != row[0]);
             world.latest.extend((diff > 0).then(|| (row.clone(), 1)));
             return (row, diff);

@@ -456,6 +456,9 @@ impl Serving {
             while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
                 yield rows.map(|(rows, places)| if is_counted { Rows::Counted(rows, places) } else { Rows::Scanned(rows) });
             }
+            if span.after.is_some() {
+                host::reach(host::Moment::AmidChanges).await;
+            }
             produce.await.map_err(Error::internal)??;
         }
     }

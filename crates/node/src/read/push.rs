@@ -276,6 +276,7 @@ impl Serving {
             let progress = self.core.progress.borrow();
             (progress.committed, progress.catalog.clone())
         };
+        host::reach(host::Moment::BeforePush).await;
         let mut readers = self.readers_now(local, standing.arrangements()).await;
         let mut reach = Reach { earliest: committed, latest: committed, trailing: BTreeMap::new() };
         let plan = catalog.plan();

@@ -85,9 +85,14 @@ pub async fn fetch(
     let changes = if let Wanted::Pending(_) = wanted { core.changes_of(shard.range) } else { Changes::default() };
     match fetch_beside(core, topology, source, shard, wanted, changes).await {
         Err(error) if error.is::<Differs>() => {
-            // No data depends on it, but it should not happen.
+            // No data depends on it. It should happen only to a view of the clock, whose tail may be from an owner that had
+            // other times between the same ticks.
+            let has_clock = || {
+                let plan = core.progress.borrow().catalog.plan();
+                plan.arrangements().any(|(id, _)| plan.follows_the_clock(id))
+            };
             tracing::warn!(range = %shard.range, %error, "a snapshot is copied whole");
-            debug_assert!(host::simulator().is_none() || host::has_planted_bug(), "{error}");
+            debug_assert!(host::simulator().is_none() || host::has_planted_bug() || has_clock(), "{error}");
             fetch_beside(core, topology, source, shard, wanted, Changes::default()).await
         }
         outcome => outcome,

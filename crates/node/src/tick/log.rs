@@ -34,11 +34,15 @@ pub fn start(parts: &Parts, local_topology: &LocalTopology, reports: &Reports, t
                 _ = reports.send((generation, Report::Trouble(Trouble::Unfit { reason: error.to_string() })));
                 return;
             }
+            if times.len() > 1 {
+                host::reach(host::Moment::SharedSync).await;
+            }
             for (time, mut path) in times.into_iter().zip(paths) {
                 tracer.extend(time, &mut path, Instant::now(), Wait::at(me, Cause::Disk));
                 tracer.end(time, &path);
                 _ = reports.send((generation, Report::Synced(time)));
             }
+            host::reach(host::Moment::BetweenSyncs).await;
         }
     });
     log

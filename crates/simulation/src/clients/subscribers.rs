@@ -9,7 +9,7 @@ use node::{Node, Start, Time};
 use sql::{Result, Session, Statement};
 use tokio::time::sleep;
 
-use super::{Clients, each_once};
+use super::{Clients, each_once, is_paused, stacked};
 use crate::context::{chance, count, draw, ms, pick, up_to};
 use crate::history::{self, Filter, RELATIONS, Rows};
 
@@ -38,7 +38,8 @@ pub struct Subscriber {
 impl Subscriber {
     /// The first is prompt, and wants every row and time. The second wants the same rows, and so may share its feed.
     pub fn draw_all() -> Vec<Self> {
-        let relation = pick(&RELATIONS[..RELATIONS.len() - 1]);
+        let relation =
+            if stacked::is_on() { pick(&["overdue", "recent"]) } else { pick(&RELATIONS[..RELATIONS.len() - 1]) };
         let query = format!("SELECT * FROM {relation}");
         let first = Self { relation, filter: Filter::None, query, merges: false, max_rest: ms(0), has: None };
         let other = |number| {
@@ -49,7 +50,8 @@ impl Subscriber {
     }
 
     fn filtered(like: &Self) -> Self {
-        let ((relation, name, column), [a, b]) = (pick(&FILTERED), [draw(0..2), draw(2..4)]);
+        let ((relation, name, column), [a, b]) =
+            (pick(if stacked::is_on() { &stacked::FOLLOWED[..] } else { &FILTERED }), [draw(0..2), draw(2..4)]);
         let (filter, condition) = match chance(0.6) {
             true => (Filter::Values(column, [a, b]), format!("{name} IN ({a}, {b})")),
             false => (Filter::Even(column), format!("{name} % 2 = 0")),
@@ -60,11 +62,12 @@ impl Subscriber {
 
 impl Clients {
     pub(super) async fn subscribe(&self, node: &Node, number: usize) -> Result<()> {
-        self.follow(node, number).await.inspect_err(|error| {
-            if error.sqlstate == node::OUT_OF_RANGE {
-                self.state().subscribers[number].has = None;
-            }
-        })
+        let Err(error) = self.follow(node, number).await else { return Ok(()) };
+        let subscriber = &mut self.state().subscribers[number];
+        if error.sqlstate == node::OUT_OF_RANGE {
+            subscriber.has = None;
+        }
+        if is_paused(subscriber.relation, &error) { Ok(()) } else { Err(error) }
     }
 
     async fn follow(&self, node: &Node, number: usize) -> Result<()> {
@@ -98,8 +101,8 @@ impl Clients {
             parts.push(change.rows);
             if change.complete {
                 let changed = each_once(&std::mem::take(&mut parts));
-                // No change has come later than its own time.
-                if !merges && position > Time::MIN && !changed.is_empty() {
+                // No change has come later than its own time. That of the clock is whichever tick is next.
+                if !merges && relation != "overdue" && position > Time::MIN && !changed.is_empty() {
                     self.record(|state| state.history.answer_in_part(Time(time.0 - 1), relation, filter, rows.clone()));
                 }
                 changed.into_iter().for_each(|(row, diff)| history::add(&mut rows, row, diff));

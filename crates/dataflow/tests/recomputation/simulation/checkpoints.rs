@@ -74,7 +74,7 @@ fn end_of(chain: &[Snapshot]) -> Time {
 impl Simulation<'_> {
     /// Whether snapshots may lack the times before their checkpoint. No reader holds any here.
     pub(super) fn drops_unheld_history(&self) -> bool {
-        self.weather.tuning.min_unheld_bytes == 0
+        self.weather.tuning.min_unheld_bytes < dataflow::Tuning::default().min_unheld_bytes
     }
 
     /// At a commit, perhaps begins a checkpoint, or ends one that began at an earlier commit.

@@ -13,7 +13,7 @@ use trace::{CompactionMode, Read};
 
 use super::{HISTORY_MS, Seen, Simulation, Weather, row_of};
 use crate::recursions::RECURSIVE_VIEWS;
-use crate::views::{Bag, FACTS, KEY_KEEPING_VIEWS, SLICED_VIEWS, STACKED_VIEWS, VIEWS, World, bag};
+use crate::views::{Bag, FACTS, KEY_KEEPING_VIEWS, Row, SLICED_VIEWS, STACKED_VIEWS, VIEWS, World, bag};
 
 const TICKS: usize = 50;
 /// The plan forgets all spans but the last few.
@@ -27,6 +27,9 @@ pub struct Extremes {
     pub failure_odds: f64,
     pub saves_shards_apart: bool,
     pub reads_history: bool,
+    /// The most that a tail is extended by, if it is always little. It then has the quiet views, and not the busy ones.
+    pub max_tail_bytes: Option<usize>,
+    makes_mistakes: bool,
     stages_writes: bool,
     presses: bool,
     spans: Vec<StagedSpan>,
@@ -40,6 +43,8 @@ impl Default for Extremes {
             failure_odds: 0.15,
             saves_shards_apart: false,
             reads_history: false,
+            max_tail_bytes: None,
+            makes_mistakes: false,
             stages_writes: false,
             presses: false,
             spans: Vec::new(),
@@ -55,7 +60,7 @@ impl Simulation<'_> {
             held_history_percent: *[50, 5000, 5000, 5000].choose(random).unwrap(),
             pass_updates: *[1_000_000, 20_000, 1_000].choose(random).unwrap(),
             allowance_updates: *[1_500, 2_500, 4_500, 500_000].choose(random).unwrap(),
-            min_unheld_bytes: *[0, 512 << 10].choose(random).unwrap(),
+            min_unheld_bytes: *[0, 300, 1_000, 3_000, 512 << 10].choose(random).unwrap(),
             tidy_ms: *[0, 300].choose(random).unwrap(),
             ..Tuning::default()
         };
@@ -70,6 +75,8 @@ impl Simulation<'_> {
             failure_odds: 0.4,
             saves_shards_apart: random.random(),
             reads_history: true,
+            max_tail_bytes: *[None, None, Some(0), Some(500)].choose(random).unwrap(),
+            makes_mistakes: random.random_bool(0.7),
             stages_writes: random.random(),
             presses: random.random(),
             ..Extremes::default()
@@ -80,6 +87,15 @@ impl Simulation<'_> {
     pub(super) fn may_lose_history(&self) -> bool {
         let Extremes { history_ms, stages_writes, .. } = self.extremes;
         self.memory.is_some() || self.drops_unheld_history() || stages_writes || history_ms != HISTORY_MS
+    }
+
+    /// Now and then a row for the latest values that makes views fail, or else one that soon puts that right.
+    pub(super) fn mistake_or_correction(&mut self, world: &World) -> Option<Row> {
+        if !self.extremes.makes_mistakes || self.random.random_bool(0.8) {
+            return None;
+        }
+        let mistake = world.latest.keys().find(|row| row[1] == Some(0));
+        Some(mistake.map_or(vec![Some(8), Some(0)], |row| vec![row[0], Some(1)]))
     }
 
     /// Now and then has a worker merge as it does when memory is short.
@@ -122,9 +138,15 @@ impl Simulation<'_> {
         true
     }
 
-    /// Reads one view at each of the last ticks, and then its changes over those at which it could be read.
-    pub(super) fn check_history(&mut self) {
-        let view = *self.views.keys().choose(&mut self.random).unwrap();
+    /// Each view has just been restored as far as its own snapshots and tails go, and has yet to catch up.
+    pub(super) fn check_on_loading(&mut self) {
+        if self.extremes.reads_history && self.loading == 0 {
+            self.views.clone().into_keys().for_each(|view| self.check_history(view));
+        }
+    }
+
+    /// Reads a view at each of the last ticks, and then its changes over those at which it could be read.
+    pub(super) fn check_history(&mut self, view: usize) {
         let recent = self.committed.len().saturating_sub(READ_TICKS)..self.committed.len();
         let is_readable = |&tick: &usize| self.check(view, Time(self.committed[tick].now as u64));
         let readable = Vec::from_iter(recent.filter(is_readable));

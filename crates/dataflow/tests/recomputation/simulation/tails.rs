@@ -36,6 +36,7 @@ impl Simulation<'_> {
             let Some(image) = image.filter(|_| random.random_bool(*diligence)) else { continue };
             let saved = self.disks.saved_views(shard);
             let max_bytes = if random.random_bool(0.1) { 1_000 } else { usize::MAX };
+            let max_bytes = self.extremes.max_tail_bytes.unwrap_or(max_bytes);
             if random.random_bool(0.7) {
                 known_ends[shard] = held[shard].trim(&saved);
             }

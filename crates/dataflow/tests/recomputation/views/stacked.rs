@@ -48,6 +48,14 @@ pub const STACKED_VIEWS: &[View] = &[
         answer: |world| sums(&project(&expected_quotients(world)?, &[1]), 0),
     },
     View {
+        name: "the quotients that are more than their ids, of which there are none",
+        add: |plan| {
+            let quotients = quotients(plan)?;
+            plan.derive(plan.get(quotients)?.filter(binary(1, Operator::Gt, 0))?, 1, None)
+        },
+        answer: |world| expected_quotients(world).map(|_| Bag::new()),
+    },
+    View {
         name: "a total of priced facts",
         add: |plan| {
             let priced = priced(plan)?;

@@ -244,7 +244,8 @@ impl Feeds {
                 continue;
             }
             let after = std::mem::replace(&mut feed.through, through);
-            let is_whole = sections.is_some() && !layouts.is_disputed((feed.interest.arrangement, after));
+            let is_disputed = layouts.is_disputed((feed.interest.arrangement, after));
+            let is_whole = sections.is_some() && (!is_disputed || host::is_planted(Bug::UncomparedHotKeys));
             let rows = if is_whole { brought.remove(id) } else { Some(None) };
             let round = rows.map(|rows| Round::new(after, through, rows, &self.queued_bytes));
             for queue in feed.queues.values_mut() {

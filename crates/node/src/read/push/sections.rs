@@ -42,7 +42,9 @@ pub fn fit(part: &Bytes, max_bytes: usize) -> Bytes {
     };
     let left_out = BTreeSet::from_iter(sizes.into_iter().skip_while(fits).map(|(feed, _)| feed));
     let mut fitted = Vec::new();
-    left_out.iter().for_each(|feed| put(&mut fitted, *feed, &[]));
+    if !host::is_planted(host::Bug::SilentTrimming) {
+        left_out.iter().for_each(|feed| put(&mut fitted, *feed, &[]));
+    }
     sections.iter().filter(|(feed, _)| !left_out.contains(feed)).for_each(|(feed, rows)| put(&mut fitted, *feed, rows));
     fitted.into()
 }
