@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -384,6 +386,29 @@ def test_rows_can_be_deleted_after_another_program_has_filled_the_disk(start_clu
     fill_disk(node)
     eventually(lambda: "disk" in (node.status()["waiting"] or ""))
     node.sql("DELETE FROM t")
+
+
+@in_namespace
+def test_deletes_go_on_if_a_disk_gets_back_a_little_more_room_than_stopped_them(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    (disk := tmp_path / "cluster" / "node-0").mkdir(parents=True)
+    shell("mount", "-t", "tmpfs", "-o", "size=200m", "disk", disk)
+    cluster = start_cluster(nodes=1, flags=["--copies", 1])
+    (node,) = cluster.nodes
+    node.sql(f"{TABLE}; INSERT INTO t VALUES (1, 1)")
+    eventually(lambda: (disk / "ballast").stat().st_size == 12 * MIB)
+
+    def leave_free(size_bytes):
+        with open(disk / "filler", "ab") as filler:
+            wanted = filler.tell() + shutil.disk_usage(disk).free - size_bytes
+            filler.truncate(min(wanted, filler.tell()))
+            os.posix_fallocate(filler.fileno(), 0, wanted)
+
+    # Deletes stop at 4 MiB, and go on at 5. The ballast is given up at once only below 1.
+    leave_free(3 * MIB)
+    time.sleep(3)
+    leave_free(19 * MIB // 4)
+    eventually(lambda: node.sql("DELETE FROM t") is None)
 
 
 @in_namespace

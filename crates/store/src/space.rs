@@ -61,9 +61,14 @@ impl Usage {
         (self.reserve_bytes() / 2).min((self.log_bytes + self.snapshot_bytes) / 4 + EMPTY_TICKS_BYTES)
     }
 
-    /// Whether deletes have no room but what the ballast gives them.
+    /// How much more than that must be spare before deletes that have had to wait go on.
+    pub fn enough_for_deletes_bytes(&self) -> u64 {
+        self.reserve_for_snapshots_bytes() / 4
+    }
+
+    /// Whether deletes that wait can go on only with what the ballast gives them.
     pub(crate) fn is_stuck(&self) -> bool {
-        self.spare_bytes() <= self.reserve_for_snapshots_bytes()
+        self.spare_bytes() <= self.reserve_for_snapshots_bytes() + self.enough_for_deletes_bytes()
     }
 
     /// The most that deletes may take once the reserve is gone, and the ballast has been given up.

@@ -181,7 +181,8 @@ impl Gauge {
         let inserts = turn(&mut self.inserts, for_inserts, on_disk(unclaimed_bytes, disk.reserve_bytes()));
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
-        let usual = on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2);
+        let room_bytes = disk.spare_bytes().saturating_sub(disk.reserve_for_snapshots_bytes());
+        let usual = level(Resource::Disk, room_bytes / 2, disk.enough_for_deletes_bytes() / 2);
         let (spare_disk_bytes, for_deletes) = match parts.replication.last_room_bytes() {
             Some(bytes) if bytes / 2 >= usual.room_bytes => {
                 (bytes, level(Resource::Disk, bytes / 2, ENOUGH_LAST_ROOM_BYTES))
