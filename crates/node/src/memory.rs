@@ -140,9 +140,11 @@ impl Memory {
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
-        if let Some(mut weighing) = self.weighing.try_lock()
-            && weighing.taken.elapsed() >= WEIGHT_LIFE
-        {
+        let Some(mut weighing) = self.weighing.try_lock() else {
+            // The other may take long, and the node may grow meanwhile.
+            return resident_bytes().max(self.weight_bytes.load(Relaxed)) + self.reserved_bytes.load(Relaxed);
+        };
+        if weighing.taken.elapsed() >= WEIGHT_LIFE {
             self.weight_bytes.store(self.weigh(&mut weighing), Relaxed);
         }
         self.weight_bytes.load(Relaxed) + self.reserved_bytes.load(Relaxed)
