@@ -138,7 +138,7 @@ def caught_up(node, position):
 
 
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
-def test_a_repair_gives_a_kafka_sources_old_rows_what_their_messages_had_for_a_new_column(node, broker, key):
+def test_a_check_shows_what_a_kafka_sources_old_messages_had_for_a_new_column_and_no_repair_is_made(node, broker, key):
     topic = broker.topic()
     topic.send({"id": 1, "late": 1}, "junk", {"id": 2})
     node.sql(f"CREATE SOURCE s (id INT {key}) FROM KAFKA ({topic.options}, on_error = 'skip')")
@@ -147,23 +147,23 @@ def test_a_repair_gives_a_kafka_sources_old_rows_what_their_messages_had_for_a_n
     producer = topic.producer()
     with writing(lambda number: producer.produce(topic.name, json.dumps({"id": 3 + number % 5, "late": number}))):
         found = ([{"id": 1, "late": None}], [{"id": 1, "late": 1}])
-        assert differences(node, "SOURCE s") == differences(node, "SOURCE s REPAIR") == found
-        assert differences(node, "SOURCE s") == NONE
-    assert node.sql("SELECT * FROM s WHERE id < 3 ORDER BY 1") == [(1, 1), (2, None)]
+        assert differences(node, "SOURCE s") == found
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="REPAIR of a Kafka source"):
+            node.sql("CHECK SOURCE s REPAIR")
+    assert node.sql("SELECT * FROM s WHERE id < 3 ORDER BY 1") == [(1, None), (2, None)]
 
 
-def test_rows_whose_messages_are_gone_are_counted_and_never_repaired_away(node, broker):
+def test_rows_whose_messages_are_gone_are_counted_apart(node, broker):
     topic = broker.topic()
     topic.send({"id": 1, "late": 1}, {"id": 2, "late": 2})
     node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY) FROM KAFKA ({topic.options})")
     caught_up(node, "0:2")
     topic.delete_before(1)
     node.sql("ALTER TABLE s ADD late INT")
-    assert "1 only here, 1 only there, 1 that can't be verified" in check(node, "SOURCE s REPAIR")[2]
-    assert node.sql("SELECT * FROM s ORDER BY 1") == [(1, None), (2, 2)]
+    assert "1 only here, 1 only there, 1 that can't be verified" in check(node, "SOURCE s")[2]
 
 
-def test_no_repair_is_made_where_messages_would_not_give_the_same_rows_again(node, broker):
+def test_a_check_says_where_messages_would_not_give_the_same_rows_again(node, broker):
     topic = broker.topic()
     topic.send({"id": "one", "late": 1}, {"id": "2", "late": 2})
     node.sql(f"CREATE SOURCE s (id TEXT, seen TIMESTAMPTZ DEFAULT now()) FROM KAFKA ({topic.options})")
@@ -171,9 +171,5 @@ def test_no_repair_is_made_where_messages_would_not_give_the_same_rows_again(nod
     here, there, notices = check(node, "SOURCE s")
     assert (here, there) == NONE and '"seen" is not always the same' in notices
     node.sql("ALTER TABLE s ADD late INT")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="can't be made again"):
-        node.sql("CHECK SOURCE s REPAIR")
     node.sql("ALTER TABLE s DROP seen, ALTER id TYPE INT USING length(id)")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="0:0 can't be read now"):
-        node.sql("CHECK SOURCE s REPAIR")
-    assert node.sql("SELECT * FROM s ORDER BY 1") == [(1, None), (3, None)]
+    assert "0:0 can't be read now" in check(node, "SOURCE s")[2]

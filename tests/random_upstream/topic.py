@@ -1,6 +1,6 @@
 """A seeded history of messages and ALTER TABLE under a Kafka source, beneath a view, an index and a sink.
 
-The source is paused, checked and repaired meanwhile, and its nodes fail. It must end with what a model makes of the messages.
+The source is paused and checked meanwhile, and its nodes fail. It must end with what a model makes of the messages.
 """
 
 import itertools
@@ -32,10 +32,8 @@ class TopicHistory:
         self.name = self.table = f"topic_{seed}"
         self.is_keyed, self.names = seed % 2 == 0, (f"c{number}" for number in itertools.count())
         self.columns = [Column(["id"], None), Column(["n"], None)]
-        # Messages have this key before any column does.
-        self.early_name = next(self.names)
-        # A repair leaves a key to the source if that has yet to read a later message of it.
-        self.has_left_keys = False
+        # Messages have this key, and no column does.
+        self.spare_name = next(self.names)
         self.messages, self.ends, self.script, self.is_paused = [], Counter(), [], False
 
     def run(self):
@@ -62,7 +60,7 @@ class TopicHistory:
         self._command(f"CREATE SINK {name} FROM {name}_sums INTO KAFKA ({into})")
         for _ in range(10):
             self._send()
-            steps = [self._add, self._add_early, self._rename, self._rename, self._drop, self._widen, self._rename_table]
+            steps = [self._add, self._add, self._rename, self._rename, self._drop, self._widen, self._rename_table]
             self.random.choice([*steps, self._roll_back, self._toggle, self._compare, self._fail])()
         self._send()
         if self.is_paused:
@@ -74,7 +72,6 @@ class TopicHistory:
         for id, n, *_ in rows:
             totals[id] += n
         assert dict(self.node.sql(f"SELECT * FROM {name}_sums")) == totals
-        self.has_left_keys = False
         self._compare()
         time = now(self.node)
         eventually(lambda: int(self._position("sinks") or 0) >= time, what="the sink")
@@ -92,7 +89,7 @@ class TopicHistory:
 
     def _send(self):
         for _ in range(self.random.randint(0, 40)):
-            id, value = int(50 * self.random.random() ** 2), {self.early_name: self.random.randint(0, 9)}
+            id, value = int(50 * self.random.random() ** 2), {self.spare_name: self.random.randint(0, 9)}
             for column in self.columns[:2] + [it for it in self.columns[2:] if self.random.random() < 0.7]:
                 value[self.random.choice(column.names)] = id if column is self.columns[0] else self.random.randint(1, 9)
             value = None if self.is_keyed and self.random.random() < 0.2 else value
@@ -111,16 +108,9 @@ class TopicHistory:
         statement = f"ALTER TABLE {self.table} {action}"
         self._command(f"BEGIN; {statement}; COMMIT" if self.random.random() < 0.3 else statement)
 
-    def _add(self, name=None):
-        self.columns.append(column := Column([name or next(self.names)], self.random.choice([None, 77])))
+    def _add(self):
+        self.columns.append(column := Column([next(self.names)], self.random.choice([None, 77])))
         self._alter(f"ADD {column.names[0]} INT DEFAULT {column.default or 'NULL'}")
-
-    def _add_early(self):
-        """The rows so far get the column's default, and a repair gives them what their messages had."""
-        self._add(self.early_name)
-        self.early_name = next(self.names)
-        self._command(f"CHECK SOURCE {self.name} REPAIR")
-        self.has_left_keys = self.is_keyed
 
     def _rename(self):
         names = self.random.choice(self.columns).names
@@ -140,7 +130,7 @@ class TopicHistory:
         self.table = name
 
     def _roll_back(self):
-        self._command(f"BEGIN; ALTER TABLE {self.table} ADD {self.early_name} INT; ROLLBACK")
+        self._command(f"BEGIN; ALTER TABLE {self.table} ADD {self.spare_name} INT; ROLLBACK")
 
     def _toggle(self):
         self.is_paused = not self.is_paused
@@ -149,7 +139,7 @@ class TopicHistory:
     def _compare(self):
         self.script.append("-- CHECK SOURCE")
         found = differences(self.node, f"SOURCE {self.name}")
-        assert found == ([], []) or self.has_left_keys, found
+        assert found == ([], []), found
 
     def _fail(self):
         number = self.random.randrange(3)

@@ -58,10 +58,9 @@ impl TableTally {
         })
     }
 
-    /// Notes some more differences, and gives the signed batch that would take them away. Rows that have expired by `now` need
-    /// be at neither end.
-    pub fn next_correction(&mut self, now: Time) -> Result<Option<RecordBatch>> {
-        let Some(differences) = block_in_place(|| self.tally.next_differences())? else { return Ok(None) };
+    /// Notes some more differences, unless it says that there are none left. Rows that have expired by `now` need be at neither end.
+    fn note_more(&mut self, now: Time) -> Result<bool> {
+        let Some(differences) = block_in_place(|| self.tally.next_differences())? else { return Ok(false) };
         let expiry = self.table.expiry.as_ref();
         let is_left_out = |column: &usize| !self.compared.contains(column);
         // Under a watermark, a row that is not here may be late, or its windows may have closed.
@@ -69,7 +68,6 @@ impl TableTally {
             || (0..self.table.schema.fields().len())
                 .filter(is_left_out)
                 .any(|it| expiry.is_some_and(|expiry| expiry.uses(it)));
-        // A row that goes comes before the one that replaces it.
         let mut found = Vec::new();
         for difference in &differences {
             let is_certain = difference.is_certain && !(hides_expiry && difference.here.is_none());
@@ -100,12 +98,11 @@ impl TableTally {
         }
         let rows = filter_record_batch(&rows, &BooleanArray::from(is_kept))?;
         self.findings.note_all(&rows.project(&[&self.compared[..], &[width]].concat())?)?;
-        let opposite: ArrayRef = Arc::new(Int64Array::from_iter_values(diffs(&rows).iter().map(|surplus| -surplus)));
-        Ok(Some(RecordBatch::try_new(rows.schema(), [&rows.columns()[..width], &[opposite]].concat())?))
+        Ok(true)
     }
 
     pub async fn finish(mut self, now: Time) -> Result<Findings> {
-        while self.next_correction(now)?.is_some() {
+        while self.note_more(now)? {
             tokio::task::yield_now().await;
         }
         Ok(self.findings)

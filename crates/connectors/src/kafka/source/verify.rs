@@ -1,16 +1,16 @@
 //! Reads a source's topic again up to the source's position, by the columns and options that it has now, and compares.
 //!
-//! A repair claims the table, and first reads on to the topic's end. A key that has a message there is left to the source.
+//! It corrects nothing. A topic forgets, and what a message gives can change, so a row that differs may well be right.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::AsArray;
 use futures::TryStreamExt;
 use node::{Reading, Time};
 use rdkafka::Offset;
-use sql::{Catalog, Connector, Error, Kind, Relation, Result, Scan, Source};
+use sql::{Error, Kind, Relation, Result, Scan, Source};
 
 use super::Offsets;
 use super::check::{first_offset, positions};
@@ -21,7 +21,7 @@ use crate::kafka::UNREACHABLE;
 use crate::kafka::decode::{Decoded, Decoder, Rules};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::thread::OnThread;
-use crate::task::{Failure, Task, changed_to};
+use crate::task::{Failure, Task};
 use crate::verify::table::TableTally;
 use crate::verify::tally::End;
 use crate::verify::{Findings, NOT_READY};
@@ -29,8 +29,6 @@ use crate::verify::{Findings, NOT_READY};
 const MAX_SILENCE: Duration = Duration::from_secs(30);
 
 struct Rereading {
-    /// As it was at `time`.
-    source: Arc<Connector>,
     table: Arc<Relation>,
     time: Time,
     settings: Settings,
@@ -45,24 +43,25 @@ struct Rereading {
     /// The places of the messages that the source is known to have skipped.
     skipped: HashSet<String>,
     is_compacted: bool,
-    /// Why a row that differs may be right all the same. It rules out a repair.
+    /// Why a row that differs may be right all the same.
     doubt: Option<String>,
     tally: TableTally,
 }
 
 pub async fn verify(task: &Task, repairs: bool) -> Result<Findings> {
-    let Rereading { tally, time, doubt, .. } = Box::pin(Rereading::up_to_now(task, false)).await?;
+    if repairs {
+        return Err(Error::unsupported("REPAIR of a Kafka source")
+            .with_detail("Its topic may no longer have what made a row right.")
+            .with_hint("To read the topic again, create another source."));
+    }
+    let Rereading { tally, time, doubt, .. } = Box::pin(Rereading::up_to_now(task)).await?;
     let mut findings = tally.finish(time).await?;
     findings.remarks.extend(doubt);
-    if repairs && findings.differs() {
-        Box::pin(Rereading::up_to_now(task, true)).await?.repair(task).await?;
-        findings.remarks.push("repaired".to_owned());
-    }
     Ok(findings)
 }
 
 impl Rereading {
-    async fn up_to_now(task: &Task, repairs: bool) -> Result<Self> {
+    async fn up_to_now(task: &Task) -> Result<Self> {
         let reading = task.node.read(None).await?;
         let (catalog, time, in_use) = (reading.catalog().clone(), reading.time(), reading.in_use());
         let source = catalog.connector_by_id(task.connector.id).filter(|it| it.reloads == task.connector.reloads);
@@ -70,7 +69,7 @@ impl Rereading {
         let [table, rejected] = [0, 1].map(|at| catalog.current(source.tables()[at]).cloned().ok_or_else(altered));
         let (table, rejected) = (table?, rejected?);
         let settings = Settings::of(&task.options, &table, &source)?;
-        let mut tally = tally_of(&table, time, &settings, repairs)?;
+        let mut tally = tally_of(&table, time, &settings)?;
 
         let inquiry = Arc::new(Inquiry::new(settings.topic.clone())?);
         let asking = OnThread::new("kafka-ask", inquiry.clone())?;
@@ -95,10 +94,9 @@ impl Rereading {
         let mut rereading = Self {
             skipped: skipped_places(&reading, &rejected).await?,
             decoder: Decoder::new(table.clone(), settings.rules.clone()),
-            reads_on: table.kind == Kind::UpsertTable && (is_compacted || repairs),
+            reads_on: table.kind == Kind::UpsertTable && is_compacted,
             doubt: None,
             is_compacted,
-            source,
             table,
             time,
             settings,
@@ -156,8 +154,7 @@ impl Rereading {
         self.note_rejections(&decoded);
         for (index, rejection) in decoded.rejected {
             let place = format!("{partition}:{}", messages.get(index).offset);
-            let has_changed = self.source.reloads > 0 || rejection.demand.is_some() || self.settings.stops_on_error;
-            if has_changed && !self.skipped.contains(&place) {
+            if !self.skipped.contains(&place) {
                 self.tally.tally.is_whole = false;
                 let why = [rejection.reason].into_iter().chain(rejection.demand);
                 self.doubt.get_or_insert_with(|| {
@@ -177,38 +174,6 @@ impl Rereading {
     fn note_rejections(&mut self, decoded: &Decoded) {
         self.tally.tally.is_whole &= !self.is_compacted || decoded.rejected.is_empty();
     }
-
-    async fn repair(mut self, task: &Task) -> Result<()> {
-        if let Some(why) = &self.doubt {
-            return Err(Error::new(
-                NOT_READY,
-                format!("a repair might take away what the source has read, since {why}"),
-            ));
-        }
-        let (id, reloads) = (self.source.id, self.source.reloads);
-        let unaltered = move |catalog: &Catalog| {
-            catalog.connector_by_id(id).filter(|it| it.reloads == reloads).cloned().ok_or_else(altered)
-        };
-        let staged = task.node.stage(&[self.table.id], Arc::new(move |catalog| unaltered(catalog).map(drop))).await?;
-        self.read_on().await?;
-        let now = staged.read().await?.time();
-        let corrections = std::iter::from_fn(|| self.tally.next_correction(now).transpose());
-        let signed =
-            corrections.map(|rows| Ok(RecordBatch::try_new(self.table.signed_schema(), rows?.columns().to_vec())?));
-        staged.write_all(&self.table, futures::stream::iter(signed)).await?;
-        if self.table.kind != Kind::UpsertTable && self.tally.findings.unverified > 0 {
-            let message =
-                "a repair might double rows, since the topic has lost messages and the table has no primary key";
-            return Err(Error::new(NOT_READY, message)
-                .with_hint("A row that is only there may be one of those here that can't be verified."));
-        }
-        // Another repair that has found the same is then refused.
-        let count_it = |catalog: &Catalog| {
-            let source = Connector { reloads: reloads + 1, ..Connector::clone(&*unaltered(catalog)?) };
-            catalog.with_connector(source).map(changed_to)
-        };
-        staged.publish_with(&[], None, count_it).await.map(drop)
-    }
 }
 
 fn doubt_of(table: &Relation, settings: &Settings, is_compacted: bool) -> Option<String> {
@@ -224,10 +189,7 @@ fn doubt_of(table: &Relation, settings: &Settings, is_compacted: bool) -> Option
 }
 
 /// It leaves out the columns whose defaults could not be computed again.
-fn tally_of(table: &Arc<Relation>, time: Time, settings: &Settings, repairs: bool) -> Result<TableTally> {
-    if repairs && table.is_append_only {
-        return Err(Error::unsupported("REPAIR of an append-only table"));
-    }
+fn tally_of(table: &Arc<Relation>, time: Time, settings: &Settings) -> Result<TableTally> {
     let varies = |column: usize| table.may_differ_in(column) && settings.rules.metadata.iter().all(|it| it.1 != column);
     let mut tally = TableTally::new(table, time, |column| !varies(column))?;
     let left_out = Vec::from_iter((0..table.schema.fields().len()).filter(|&column| varies(column)));
@@ -235,7 +197,7 @@ fn tally_of(table: &Arc<Relation>, time: Time, settings: &Settings, repairs: boo
         |column: &usize| table.kind == Kind::UpsertTable && table.layout.iter().any(|it| it.key.contains(column));
     for column in &left_out {
         let why = format!("the default of column \"{}\" is not always the same", table.schema.field(*column).name());
-        if repairs || is_in_key(column) || left_out.len() == table.schema.fields().len() {
+        if is_in_key(column) || left_out.len() == table.schema.fields().len() {
             return Err(Error::new(NOT_READY, format!("the source's rows can't be made again, since {why}")));
         }
         tally.findings.remarks.push(format!("{why}, so that is not compared"));

@@ -1,7 +1,6 @@
-"""A REPAIR of a Kafka source neither takes away, changes nor doubles a row that is right."""
+"""A CHECK of a Kafka source says why a row that differs from its topic may be right all the same."""
 
 # ruff: noqa: F811
-import psycopg
 import pytest
 from harness import eventually
 from harness.checks import check, differences
@@ -15,11 +14,8 @@ def caught_up(node, position):
     eventually(lambda: node.sql("SELECT position FROM system.sources") == [(position,)])
 
 
-def refused(node, why):
-    rows = sorted(node.sql("SELECT * FROM s"), key=str)
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=why):
-        node.sql("CHECK SOURCE s REPAIR")
-    assert sorted(node.sql("SELECT * FROM s"), key=str) == rows
+def remarks(node):
+    return check(node, "SOURCE s")[2]
 
 
 def compact(topic, offset):
@@ -30,18 +26,6 @@ def compact(topic, offset):
     eventually(is_gone, what="compaction")
 
 
-def test_rows_without_a_key_are_not_doubled_once_the_topic_has_lost_its_start(node, broker):
-    topic = broker.topic()
-    topic.send({"id": 1, "late": 1}, {"id": 2, "late": 2})
-    node.sql(f"CREATE SOURCE s (id INT) FROM KAFKA ({topic.options})")
-    caught_up(node, "0:2")
-    topic.delete_before(1)
-    node.sql("ALTER TABLE s ADD late INT")
-    refused(node, "might double rows")
-    topic.send({"id": 3})
-    caught_up(node, "0:3")
-
-
 @pytest.mark.parametrize(
     ("actions", "why"),
     [
@@ -50,27 +34,26 @@ def test_rows_without_a_key_are_not_doubled_once_the_topic_has_lost_its_start(no
         (["DROP CONSTRAINT s_pkey"], "an earlier primary key"),
     ],
 )
-def test_what_an_alter_has_made_of_the_rows_is_not_undone(node, broker, actions, why):
+def test_what_an_alter_has_made_of_the_rows_is_named(node, broker, actions, why):
     topic = broker.topic()
     topic.send({"id": 1, "kg": 1}, {"id": 1, "kg": 2})
     node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, kg INT) FROM KAFKA ({topic.options})")
     caught_up(node, "0:2")
     for action in actions:
         node.sql(f"ALTER TABLE s {action}")
-    assert why in check(node, "SOURCE s")[2]
-    refused(node, why)
+    assert why in remarks(node)
 
 
-def test_times_that_a_sessions_zone_has_made_instants_are_not_moved_back(node, broker):
+def test_times_that_a_sessions_zone_has_made_instants_are_named(node, broker):
     topic = broker.topic()
     topic.send({"at": "2020-01-01 09:00"})
     node.sql(f"CREATE SOURCE s (at TIMESTAMP) FROM KAFKA ({topic.options})")
     caught_up(node, "0:1")
     node.sql("SET LOCAL TIME ZONE 'Europe/Berlin'; ALTER TABLE s ALTER at TYPE TIMESTAMPTZ")
-    refused(node, 'column "at"')
+    assert 'column "at"' in remarks(node)
 
 
-def test_a_cast_a_rename_and_a_rewritten_column_that_is_gone_leave_a_source_repairable(node, broker):
+def test_a_cast_a_rename_and_a_rewritten_column_that_is_gone_raise_no_doubt(node, broker):
     topic = broker.topic()
     topic.send({"id": 1, "n": "5", "kg": 2, "late": 3})
     node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, n TEXT, kg INT) FROM KAFKA ({topic.options})")
@@ -78,8 +61,8 @@ def test_a_cast_a_rename_and_a_rewritten_column_that_is_gone_leave_a_source_repa
     for action in ["ALTER n TYPE INT USING n::int, ALTER kg TYPE INT USING -kg", "RENAME n TO m", "RENAME m TO n"]:
         node.sql(f"ALTER TABLE s {action}")
     node.sql("ALTER TABLE s DROP kg, ADD late INT, ALTER id TYPE BIGINT")
-    node.sql("CHECK SOURCE s REPAIR")
-    assert node.sql("SELECT * FROM s") == [(1, 5, 3)]
+    assert differences(node, "SOURCE s") == ([{"id": 1, "n": 5, "late": None}], [{"id": 1, "n": 5, "late": 3}])
+    assert "ALTER" not in remarks(node)
 
 
 def test_a_row_stays_whose_message_was_compacted_away_for_one_that_was_skipped(node, broker):
@@ -91,7 +74,7 @@ def test_a_row_stays_whose_message_was_compacted_away_for_one_that_was_skipped(n
     topic.send(("1", {"n": "junk"}))
     caught_up(node, "0:2")
     compact(topic, 0)
-    assert "1 that can't be verified" in check(node, "SOURCE s REPAIR")[2]
+    assert "1 that can't be verified" in remarks(node)
     assert node.sql("SELECT n FROM s WHERE id = 1") == [(1,)]
 
 
@@ -104,18 +87,18 @@ def test_a_history_that_is_kept_by_offset_outlives_compaction(node, broker):
     topic.send(("1", {"n": 2}))
     caught_up(node, "0:2")
     compact(topic, 0)
-    assert differences(node, "SOURCE s REPAIR") == ([], [])
+    assert differences(node, "SOURCE s") == ([], [])
     assert node.sql("SELECT n FROM s WHERE id = 1 ORDER BY 1") == [(1,), (2,)]
 
 
-def test_a_row_does_not_go_back_when_compaction_by_another_key_has_taken_its_last_message(node, broker):
+def test_compaction_by_another_key_is_named(node, broker):
     topic = broker.topic(config=COMPACTED)
     topic.send(("a", {"id": 1, "n": 1}), ("9", {"id": 1, "n": 2}))
     node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, n INT) FROM KAFKA ({topic.options})")
     caught_up(node, "0:2")
     compact(topic, 1)
     eventually(lambda: node.sql("SELECT 1 FROM s WHERE id = 9"))
-    refused(node, "compacted by other keys")
+    assert "compacted by other keys" in remarks(node)
 
 
 def test_a_key_of_two_partitions_that_only_the_topic_has_is_counted(node, broker):
@@ -128,7 +111,7 @@ def test_a_key_of_two_partitions_that_only_the_topic_has_is_counted(node, broker
     assert "1 that can't be verified" in check(node, "SOURCE s")[2]
 
 
-def test_a_copy_of_the_cluster_knows_what_it_may_repair(start_cluster, broker, tmp_path):
+def test_a_copy_of_the_cluster_knows_what_an_alter_has_rewritten(start_cluster, broker, tmp_path):
     first, topic = start_cluster(nodes=1, flags=["--copies", 1])[0], broker.topic()
     topic.send({"kg": 1}, {"kg": 2}, {"kg": 3})
     first.sql(f"CREATE SOURCE s (kg INT) FROM KAFKA ({topic.options}, start_offset = 1)")
@@ -138,4 +121,4 @@ def test_a_copy_of_the_cluster_knows_what_it_may_repair(start_cluster, broker, t
     copy = start_cluster("copy", nodes=1, flags=["--copies", 1])[0]
     run("restore", tmp_path / "files", copy)
     assert differences(copy, "SOURCE s") == ([{"kg": -2}, {"kg": -3}], [{"kg": 2}, {"kg": 3}])
-    refused(copy, 'column "kg"')
+    assert 'column "kg"' in remarks(copy)
