@@ -116,7 +116,7 @@ impl Request {
                                 Err(start_over("the relation has been replaced by one with other columns".to_owned()))?;
                             }
                         }
-                        Err(error) => Err(error)?,
+                        Err(error) => Err(following.too_late_if_succeeded(error).await)?,
                     }
                 }
             };
@@ -257,6 +257,22 @@ impl Following {
         self.check_meaning(change.time).await?;
         self.rights.advance(change.time);
         self.rights.check().map(|()| change)
+    }
+
+    /// A version that has a successor is dropped once nobody holds it. To whoever was still reading it, its time is then too old.
+    async fn too_late_if_succeeded(&self, error: Error) -> Error {
+        let Meaning { scan, named } = &self.meaning;
+        if error.sqlstate == SqlState::UNDEFINED_TABLE
+            && let Ok(catalog) = self.request.frontend.node.catalog().await
+            && catalog.by_id(scan.relation().id).is_none()
+            && named.iter().chain([scan.relation()]).all(|it| catalog.current(it.lineage).is_some())
+        {
+            return start_over(format!(
+                "\"{}\" has been altered, and its rows from before are gone",
+                scan.relation().name
+            ));
+        }
+        error
     }
 
     /// `error`, with the relations whose values it may quote.
