@@ -67,10 +67,13 @@ def test_what_the_parser_lacks_is_refused_by_name(db, postgres):
             db.execute(mistake)
 
 
-def test_a_column_called_symmetric_keeps_its_meaning_in_what_was_saved_and_is_not_guessed_at_in_what_is_new(db):
+def test_a_column_called_symmetric_is_not_guessed_at_in_what_was_saved_or_in_what_is_new(db):
     db.execute("CREATE TABLE s (n INT, symmetric INT); INSERT INTO s VALUES (3, 9), (8, 9), (17, 9)")
     query = "SELECT n FROM s WHERE n BETWEEN symmetric - 1 AND 10"
     db.execute(f"EDITION 2 CREATE MATERIALIZED VIEW saved AS {query}")
+    with pytest.raises(psycopg.errors.SyntaxError, match='"saved" must be replaced: .* the keyword or the column'):
+        db.execute("TABLE saved")
+    db.execute("CREATE OR REPLACE MATERIALIZED VIEW saved AS " + query.replace("symmetric", '"symmetric"'))
     assert db.execute("TABLE saved").fetchall() == [(8,)]
     check = "CREATE TABLE c (n INT, symmetric INT, CHECK (n BETWEEN symmetric - 1 AND 10))"
     for statement in (query, f"CREATE VIEW new AS {query}", check):

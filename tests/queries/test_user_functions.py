@@ -261,3 +261,24 @@ def test_psql_lists_them(cluster, db):
     listed = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     assert listed.splitlines()[0] == "public|billed|NUMERIC|kilos NUMERIC, minimum NUMERIC DEFAULT 1.5|func"
     assert "tariff" not in listed
+
+
+@pytest.mark.parametrize(("first", "second"), [("a INT", "a INT, b INT DEFAULT 1"), ("a INT, b INT DEFAULT 1", "a INT")])
+def test_no_overload_may_make_the_call_in_a_view_ambiguous(db, first, second):
+    db.execute(f"CREATE FUNCTION f({first}) RETURNS INT RETURN 1; CREATE TABLE t (x INT); CREATE VIEW v AS SELECT f(x) FROM t")
+    with pytest.raises(errors.AmbiguousFunction, match='in "v" would no longer be unique'):
+        db.execute(f"CREATE FUNCTION f({second}) RETURNS INT RETURN 2")
+    db.execute("CREATE FUNCTION f(a TEXT, b INT DEFAULT 1) RETURNS INT RETURN 3")
+    db.execute(f"DROP VIEW v; CREATE FUNCTION f({second}) RETURNS INT RETURN 2")
+
+
+def test_a_volatile_function_that_would_have_to_see_its_own_statements_rows_is_refused(db):
+    function = "CREATE OR REPLACE FUNCTION next() RETURNS INT LANGUAGE sql {} AS 'SELECT coalesce(max(n), 0) + 1 FROM t'"
+    db.execute(f"CREATE TABLE t (n INT); CREATE TABLE other (n INT); {function.format('')}")
+    several = "INSERT INTO t VALUES (next()), (next())"
+    for write in (several, "INSERT INTO t SELECT next() FROM generate_series(1, 2)", "UPDATE t SET n = next()"):
+        with pytest.raises(errors.FeatureNotSupported, match="VOLATILE"):
+            db.execute(write)
+    db.execute("INSERT INTO t VALUES (next()); INSERT INTO other VALUES (next()), (next())")
+    db.execute(f"{function.format('STABLE')}; {several}")
+    assert db.execute("SELECT n FROM t ORDER BY n").fetchall() == [(1,), (2,), (2,)]

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use repr::Version;
+
 use super::{Binder, syntax};
 use crate::Result;
 use crate::ast::{BinaryOperator, Expr, UnaryOperator};
@@ -19,14 +21,18 @@ impl Binder<'_> {
         if !self.scopes.iter().flat_map(|scope| &scope.names).any(|column| column.name == word) {
             return Ok((Cow::Owned(bound), word == "symmetric"));
         }
-        // A saved definition is from before the keyword was known, and means the column.
+        // Saved definitions have meant either, and their text does not say which.
         let refusal = syntax(format!("{word} after BETWEEN could be the keyword or the column"))
             .with_hint("Put the column's name in double quotes, or the bound after the keyword in parentheses.");
         if self.is_one_off() {
             return Err(refusal);
         }
-        self.spellings.objection = Some(refusal);
-        Ok((Cow::Borrowed(written), false))
+        self.objection = Some(refusal);
+        // A view then can't be read. A table's rule keeps the meaning of the version that it is pinned to.
+        match self.gate.has(Version::THIRD) {
+            true => Ok((Cow::Owned(bound), word == "symmetric")),
+            false => Ok((Cow::Borrowed(written), false)),
+        }
     }
 }
 

@@ -100,6 +100,12 @@ impl Binder<'_> {
 
 /// Why `view` can't be read, if a new one like it would get `refusal`.
 pub(crate) fn misreading(view: &Relation, refusal: &Error) -> Error {
+    if refusal.sqlstate == SqlState::SYNTAX_ERROR {
+        return Error {
+            message: format!("view \"{}\" must be replaced: {}", view.name, refusal.message),
+            ..refusal.clone()
+        };
+    }
     let message = format!("view \"{}\" goes by the text of a type that is only stored: {}", view.name, refusal.message);
     Error::new(refusal.sqlstate, message).with_hint(
         "Drop it and create it again. Write column::text where you mean the text, or cast that on, as in \

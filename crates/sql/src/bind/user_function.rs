@@ -20,7 +20,7 @@ use crate::logical_plan::Tree;
 use crate::scalar::{Columns, Scalar, build, listed};
 use crate::statement::{Function, parameter_index, span_of};
 use crate::types::{self, Declared};
-use crate::{Error, Relation, Result, SqlState, WrittenName, ast};
+use crate::{Error, Kind, Relation, Result, SqlState, WrittenName, ast};
 
 /// Those of the call whose body is being bound.
 pub struct Arguments {
@@ -87,6 +87,22 @@ impl<'a> Binder<'a> {
         self.mention(Site::Function(span_of(&call.name), converted), written, relation.id, relation.columns());
         self.named.insert(relation.id);
         self.in_function(relation, |binder| binder.inlined(&function, args)).map(Some)
+    }
+
+    /// In PostgreSQL a `VOLATILE` function sees the rows that its statement has written so far. An inlined one sees none.
+    pub(super) fn refuse_volatile_readers_of(&self, written: &Relation) -> Result<()> {
+        let called = self.named.iter().filter_map(|id| self.catalog.by_id(*id)).filter(|it| it.kind == Kind::Function);
+        for function in called {
+            let reads_it = self.catalog.with_all_inputs([function]).values().any(|it| it.lineage == written.lineage);
+            if reads_it && Function::parse(&function.sql)?.volatility == 'v' {
+                let what =
+                    format!("in a write to \"{}\", the VOLATILE {}, which reads it,", written.name, function.name);
+                let hint =
+                    "Declare it STABLE if it should see the table as it was before, or insert one row at a time.";
+                return Err(Error::unsupported(what).with_hint(hint));
+            }
+        }
+        Ok(())
     }
 
     /// What the function that is `saved` so gives for its defaults, and for NULL where it has none.

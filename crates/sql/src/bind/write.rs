@@ -95,17 +95,21 @@ impl<'a> InsertClauses<'a> {
 impl Binder<'_> {
     pub fn write(&mut self, statement: &ast::Statement) -> Result<BoundWrite> {
         self.is_in_query = true;
-        match statement {
-            ast::Statement::Insert(insert) => self.insert(InsertClauses::of(insert)?),
-            ast::Statement::Update(update) => self.update(update),
-            ast::Statement::Delete(delete) => self.delete(delete),
+        let (write, source) = match statement {
+            ast::Statement::Insert(insert) => (self.insert(InsertClauses::of(insert)?)?, insert.source.as_deref()),
+            ast::Statement::Update(update) => (self.update(update)?, None),
+            ast::Statement::Delete(delete) => (self.delete(delete)?, None),
             ast::Statement::Query(query) if let Some(write) = crate::statement::write_in(query) => {
                 let clauses = QueryClauses::of(query)?;
                 refuse(&[(clauses.is_sorted_or_cut(), "ORDER BY or LIMIT after a write")])?;
-                self.under_with(clauses.with, |binder| binder.write(write))
+                return self.under_with(clauses.with, |binder| binder.write(write));
             }
-            _ => Err(Error::internal("not a write")),
+            _ => return Err(Error::internal("not a write")),
+        };
+        if source.map(bare_values).transpose()?.flatten().is_none_or(|values| values.rows.len() > 1) {
+            self.refuse_volatile_readers_of(&write.table)?;
         }
+        Ok(write)
     }
 
     fn update(&mut self, update: &ast::Update) -> Result<BoundWrite> {

@@ -43,7 +43,11 @@ impl Catalog {
                     let message = format!("a built-in function is called {}", name.name);
                     return Err(Error::new(SqlState::new(b"42723"), message).with_hint("Choose another name."));
                 }
-                let types = Function::parse(&statement.text)?.parameters.into_iter().map(|it| it.data_type.parsed);
+                let function = Function::parse(&statement.text)?;
+                if !statement.is_restored {
+                    self.check_calls_stay_unique(name, &function, path)?;
+                }
+                let types = function.parameters.into_iter().map(|it| it.data_type.parsed);
                 *name = self.with_types(name, types.collect(), path)?;
             }
             Command::OfFunctions { signatures, then } => {
@@ -60,6 +64,25 @@ impl Catalog {
         let mut settled = statement.clone();
         settled.command = Arc::new(command);
         Ok(Cow::Owned(settled))
+    }
+
+    /// Fails if `new` would take the very arguments that an overload does which is in use. No text could then name that one, so a
+    /// dump or a backup could not have its callers.
+    fn check_calls_stay_unique(&self, called: &WrittenName, new: &Function, path: &SearchPath) -> Result<()> {
+        let required = |function: &Function| function.parameters.iter().filter(|it| it.default.is_none()).count();
+        let mut binder = Binder::new(self, None).on_path(path);
+        let types = new.parameters.iter().map(|it| binder.function_type(&it.data_type.parsed));
+        let types: Vec<_> = Planning::Statement.run(|| types.collect::<Result<_>>())?;
+        for overload in self.overloads(called, path).into_iter().filter_map(|it| self.by_id(it.id)) {
+            let Some(caller) = self.relations().find(|it| it.depends_on.contains(&overload.id)) else { continue };
+            let (old, old_types) = self.function(overload, Spelling::InFull)?;
+            let fewest = required(new).max(required(&old));
+            if types != old_types && types.get(..fewest).is_some_and(|first| old_types.starts_with(first)) {
+                let message = format!("the call of {} in \"{}\" would no longer be unique", overload.name, caller.name);
+                return Err(Error::new(SqlState::new(b"42725"), message).with_hint("Choose another name."));
+            }
+        }
+        Ok(())
     }
 
     fn with_types(&self, name: &WrittenName, types: Vec<ast::DataType>, path: &SearchPath) -> Result<WrittenName> {
