@@ -432,7 +432,7 @@ def test_a_source_closes_no_window_before_all_its_partitions_are_read(start_clus
         db.execute("ALTER TABLE scans ADD COLUMN note TEXT")
         topic.send({"id": 2, "at": str(at(2)), "note": "new"})
         eventually(lambda: rows(db, "scans_late", "id, note") == [(1, None), (2, "new")])
-        db.execute("CHECK SOURCE scans REPAIR")
+        db.execute("CHECK SOURCE scans")
         assert (ids(db, "scans"), ids(db, "scans_late")) == ([60], [1, 2])
         deltrie("backup", tmp_path / "saved", "--at", node.address).check_returncode()
         db.execute("DROP SOURCE scans CASCADE")
@@ -451,3 +451,25 @@ def test_a_sink_is_given_each_window_once(start_cluster, broker):
         insert(db, 30)
         eventually(lambda: len(topic.messages()) >= 3)
         assert sorted(str(value).count("'count': 2") for value in topic.values()) == [0, 1, 1]
+
+
+def test_a_column_that_is_added_to_the_closed_windows_gets_its_default_or_the_view_says_why_not(start_cluster):
+    with start_cluster(**ONE_NODE)[0].connect() as db:
+        db.execute(f"{SCANS}; {COUNTS}")
+        db.execute("ALTER TABLE counts_closed ADD closed_at TIMESTAMPTZ DEFAULT now()")
+        insert(db, 1, 16)
+        assert eventually(lambda: rows(db, "counts_closed", "count, closed_at > '2025-01-01'")) == [(1, True)]
+        db.execute("CREATE SEQUENCE numbers; ALTER TABLE counts_closed ADD number BIGINT")
+        db.execute("ALTER TABLE counts_closed ALTER number SET DEFAULT nextval('numbers')")
+        insert(db, 31)
+        eventually(lambda: db.execute("SELECT 1 FROM system.watermarks WHERE error IS NOT NULL").fetchall())
+        with pytest.raises(psycopg.Error, match="can't close its next windows"):
+            rows(db, "counts")
+
+
+def test_a_column_that_only_late_rows_have_can_have_no_default(start_cluster):
+    with start_cluster(**ONE_NODE)[0].connect() as db:
+        db.execute(SCANS)
+        with pytest.raises(errors.FeatureNotSupported, match="only the table of late rows"):
+            db.execute("ALTER TABLE scans_late ADD handled BOOLEAN DEFAULT false")
+        db.execute("ALTER TABLE scans_late ADD handled BOOLEAN")

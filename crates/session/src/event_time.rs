@@ -102,9 +102,10 @@ async fn close_due_windows(
     Ok(())
 }
 
-/// Whether it is due to the view's query or to its rights, and not to the cluster's state.
+/// Unless it is known to be due to the cluster's state, or to another change that came first, readers are told of it.
 fn is_lasting(error: &Error) -> bool {
-    ["0A", "21", "22", "42501", "53200", "54", "XX"].iter().any(|class| error.sqlstate.as_str().starts_with(class))
+    const PASSING: [&str; 9] = ["08", "40", "42P01", "53000", "53100", "55", "57", "58", "72"];
+    !PASSING.iter().any(|class| error.sqlstate.as_str().starts_with(class))
 }
 
 /// Many windows at once may need too much memory, and one that fails must not hold back those before it. So only a single

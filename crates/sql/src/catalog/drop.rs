@@ -148,7 +148,7 @@ impl Catalog {
             name: &relation.name,
             depends_on: &relation.depends_on,
             owner: match relation.is_visible() {
-                true => relation.owner.or_else(|| Some(self.owner_of_companion(&relation.name)?.lineage)),
+                true => relation.owner.or_else(|| Some(self.owner_of_companion(&relation.name)?.lineage())),
                 false => relation.owner.or(Some(relation.lineage())),
             },
             follows: matches!(relation.kind, Kind::Index { .. }) || !relation.is_visible(),

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::{Prepared, RowStream, Session};
 use crate::budget::Planning;
 use crate::logical_plan::{Origin, Tree};
-use crate::{Catalog, Error, Micros, Relation, Result, Source, parse};
+use crate::{Catalog, Connector, Error, Micros, Relation, Result, Source, SqlState, System, parse};
 
 impl Session {
     /// Signed batches for the companion of `view`, with the windows that it has yet to close, `through` this end. `catalog` is
@@ -40,10 +40,18 @@ impl Session {
             _ => None,
         });
         let reads = Vec::from_iter(BTreeMap::from_iter(reads).into_values());
+        // Its old rows can be looked at, but a window that closed on them would stay wrong.
+        let is_old = |it: &&Arc<Connector>| it.is_from_backup && it.system == System::Postgres;
+        let old = catalog.with_all_inputs(&reads).values().find_map(|it| catalog.source_of(it.lineage).filter(is_old));
+        if let Some(source) = old {
+            let message = format!("source \"{}\" has not been resumed since it was restored", source.name);
+            return Err(Error::new(SqlState::new(b"55000"), message));
+        }
+        let now = source.now();
         let any_query = self.prepare(catalog, &parse("SELECT 1")?[0], &[])?;
         let query = Prepared { columns: bound.schema(), bound, named: reads.clone(), reads, ..any_query };
         let rows = query.query(Some(source), &[]).await?;
-        let signed = move |rows: RecordBatch| std::future::ready(closed.assign(&rows, None));
+        let signed = move |rows: RecordBatch| std::future::ready(closed.assign(&rows, Some(now)));
         Ok(rows.and_then(signed).boxed())
     }
 }

@@ -12,8 +12,8 @@ use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
 use crate::catalog::table::Fill;
 use crate::catalog::{
-    Catalog, Definition, Form, Need, Notice, Privilege, QualifiedName, Relation, Rights, Table, TableColumn, User,
-    already_exists, is_temporary, no_relation,
+    Catalog, Definition, Form, Kind, Need, Notice, Privilege, QualifiedName, Relation, Rights, Table, TableColumn,
+    User, already_exists, is_temporary, no_relation,
 };
 use crate::statement::{Action, Command, emits_on_close, parse_view};
 use crate::{Alter, Error, Result, SqlState, Statement, identifier, parse, spelled};
@@ -61,18 +61,22 @@ impl Catalog {
         self.planned(found.ok_or_else(|| no_relation(&name))?.id)
     }
 
-    /// The relation whose companion has this `name`.
-    pub(in crate::catalog) fn owner_of_companion(&self, name: &QualifiedName) -> Option<&Arc<Relation>> {
+    /// The relation whose companion has this `name`. A view keeps its own while it is set aside.
+    pub(in crate::catalog) fn owner_of_companion(&self, name: &QualifiedName) -> Option<&Arc<Definition>> {
         let (stem, suffix) = [LATE, CLOSED].into_iter().find_map(|it| Some((name.name.strip_suffix(it)?, it)))?;
         let owner = QualifiedName::new(&name.schema, stem);
-        let owner = self.by_id(self.holder_of(&owner).filter(|found| found.name == owner)?.id)?;
-        (owner.companion_suffix() == Some(suffix)).then_some(owner)
+        let owner = self.holder_of(&owner).filter(|found| found.name == owner)?;
+        let has_it = match self.by_id(owner.id) {
+            Some(planned) => planned.companion_suffix() == Some(suffix),
+            None => suffix == CLOSED && owner.emits_on_close(),
+        };
+        has_it.then_some(owner)
     }
 
     /// Fails if `table` is a companion that takes no writes.
     pub(in crate::catalog) fn check_companion_is_writable(&self, table: &Relation) -> Result<()> {
         let Some(owner) = self.owner_of_companion(&table.qualified) else { return Ok(()) };
-        if !owner.is_table() {
+        if owner.kind == Kind::MaterializedView {
             let message = format!("only view \"{}\" can change table \"{}\"", owner.name, table.name);
             let hint = "Its option expires_at can remove old windows.";
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(hint));
@@ -82,9 +86,25 @@ impl Catalog {
     }
 
     /// Whoever could adopt another's table could fill it, or read it.
-    fn adopts_companions(&self, statement: &Alter) -> bool {
+    fn may_adopt(&self, statement: &Alter) -> bool {
         let user = statement.user.as_ref().and_then(|name| self.user(name));
-        statement.is_restored && user.is_none_or(|user| user.rights == Rights::Administer)
+        user.is_none_or(|user| user.rights == Rights::Administer)
+    }
+
+    fn adopts_companions(&self, statement: &Alter) -> bool {
+        statement.is_restored && self.may_adopt(statement)
+    }
+
+    /// The tables of closed windows that a restore has brought back without their views.
+    pub(super) fn orphaned_windows(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        let tables = self.progress.keys().filter_map(|lineage| self.current(*lineage));
+        tables.filter(|table| table.watermark.is_none() && self.owner_of_companion(&table.qualified).is_none())
+    }
+
+    /// Those of all views that close windows, even if they are set aside.
+    pub(super) fn tables_of_windows(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        let views = self.definitions.values().filter(|view| view.is_visible() && view.emits_on_close());
+        views.filter_map(|view| self.required_companion(&view.name, CLOSED).ok())
     }
 
     /// Makes ready for a `new` relation. A view's companion must be older than the view, so it is created now.
@@ -92,7 +112,8 @@ impl Catalog {
         let is_event_table = matches!(&new.form, Some(Form::Table(table)) if table.option(WATERMARK).is_some());
         let has_companion = is_event_table || new.emits_on_close();
         refuse(&[(has_companion && is_temporary(&new.name.schema), "a watermark on what is temporary")])?;
-        if !new.emits_on_close() || self.adopts_companions(statement) {
+        let has_orphan = || self.orphaned_windows().any(|table| table.qualified == name_of(&new.name, CLOSED));
+        if !new.emits_on_close() || self.adopts_companions(statement) || has_orphan() && self.may_adopt(statement) {
             return Ok(None);
         }
         let view = parse_view(&new.sql)?;
@@ -184,7 +205,11 @@ impl Catalog {
                 (is_added(|it| it.watermark.is_some()), "adding a watermark to a table that exists"),
                 (is_added(|it| it.is_append_only), &format!("setting {APPEND_ONLY} on a table that exists")),
             ])?;
-            old.map_or(Ok(()), |old| self.check_keeps_windows(owner, before, old))?;
+            match old {
+                Some(old) => self.check_keeps_windows(owner, before, old)?,
+                None if statement.is_restored => {}
+                None => self.check_follows_closed_windows(owner)?,
+            }
             // A restore may create the companion later.
             let may_lack = match old {
                 Some(old) => before.companion_of(old).is_none(),
@@ -193,6 +218,12 @@ impl Catalog {
             match (self.companion_of(owner), owner.companion_suffix()) {
                 (Some(companion), _) => {
                     require_fits(companion, &owner.schema, &owner.name)?;
+                    let mut columns = companion.schema.fields().iter().zip(companion.rules.iter());
+                    let is_unfilled = owner.is_table()
+                        && columns
+                            .any(|(field, rule)| rule.default_sql.is_some() && owner.position(field.name()).is_err());
+                    refuse(&[(is_unfilled, "a default for a column that only the table of late rows has")])
+                        .map_err(|error| error.with_hint("Late rows have NULL there."))?;
                     refuse(&[(companion.is_append_only, "append_only, for late rows or closed windows,")])?;
                 }
                 (None, Some(suffix)) if !may_lack => {
@@ -233,6 +264,16 @@ impl Catalog {
         };
         let what = format!("changing the values of the windows that \"{}\" has closed", view.name);
         refuse(&[(view.schema.fields().iter().any(is_changed), &what)])
+    }
+
+    /// Fails if `view`, which may take the place of one that was set aside or left out, would pass over some events.
+    fn check_follows_closed_windows(&self, view: &Relation) -> Result<()> {
+        let Some(emission) = &view.emission else { return Ok(()) };
+        let closed = self.closed_through(emission);
+        let whole_from = self.event_times(self.planned(emission.events)?.lineage).whole_from;
+        let follows = emission.windows.last_end(closed) == closed && emission.windows.next_start(closed) >= whole_from;
+        refuse(&[(closed > super::EventTimes::FIRST && !follows, &format!("giving \"{}\" other windows", view.name))])
+            .map_err(|error| error.with_hint("They would not follow on from its closed ones. Create another view."))
     }
 
     pub(in crate::catalog) fn check_keeps_emission(old: &Definition, new: &Definition) -> Result<()> {

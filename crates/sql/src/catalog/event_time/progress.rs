@@ -6,13 +6,13 @@
 //! 2. A window closes once the watermark has reached its end. Its rows commit with the step, and a step is taken once.
 //! 3. No event expires while some view has yet to close a window that holds it. A new view closes no window that has lost one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Emission;
+use super::{Definition, Emission};
 use crate::{Altered, Catalog, Error, Relation, Result, SqlState};
 
 /// Since 1970, by the clock of a watermark's column.
@@ -152,8 +152,9 @@ impl Catalog {
     /// The events of `table` that are before this may expire, if its `expires_at` agrees. With neither that nor a view, none may.
     pub fn may_expire_before(&self, table: &Relation) -> Option<Micros> {
         let mut set_aside = self.set_aside.keys().filter_map(|id| self.definitions.get(id));
-        // It may yet come back, and then needs its events. Which table has those is not known until then.
-        if set_aside.any(|view| view.is_visible() && view.emits_on_close()) {
+        // Such a view may yet come back, and then needs its events. Of one that a restore has left out, the table is not known.
+        let is_awaited = set_aside.any(|view| view.is_visible() && view.emits_on_close() && self.may_read(view, table));
+        if is_awaited || self.orphaned_windows().next().is_some() {
             return None;
         }
         let first_needed = |(_, emission): (_, &Emission)| match self.closed_through(emission) {
@@ -163,6 +164,21 @@ impl Catalog {
         let watermark = self.event_times(table.lineage).watermark;
         let end = self.views_closed_by(table).map(first_needed).min().or(table.expiry.as_ref().map(|_| watermark));
         end.map(|end| end.min(watermark)).filter(|end| *end > EventTimes::FIRST)
+    }
+
+    /// Whether `table` may be beneath a `view` that has no plan.
+    fn may_read(&self, view: &Definition, table: &Relation) -> bool {
+        let (mut unvisited, mut visited) = (view.depends_on.clone(), BTreeSet::new());
+        while let Some(id) = unvisited.pop() {
+            match self.definitions.get(&id) {
+                Some(input) if input.lineage() == table.lineage => return true,
+                Some(input) if visited.insert(id) => unvisited.extend(&input.depends_on),
+                Some(_) => {}
+                None if self.objects().any(|object| object.id == id) => {}
+                None => return true,
+            }
+        }
+        false
     }
 
     /// How many parts of the events of `table` have expired.
@@ -185,7 +201,8 @@ impl Catalog {
 
     /// What a dump or a backup of `time` must keep. This catalog must not be older than that.
     pub fn event_times_at(&self, time: Time) -> Result<SavedEventTimes> {
-        let mut saved = SavedEventTimes::new();
+        let mut saved =
+            SavedEventTimes::from_iter(self.tables_of_windows().map(|it| (it.name.clone(), EventTimes::START)));
         for (table, progress) in self.progress.iter().filter_map(|(id, it)| Some((self.current(*id)?, it))) {
             let Some((_, times)) = progress.history.iter().rfind(|(since, _)| *since <= time) else {
                 let message = format!("the watermark of \"{}\" at time {time} is no longer known", table.name);
@@ -206,7 +223,7 @@ impl Catalog {
                 watermark: own.watermark.max(times.watermark),
                 whole_from: own.whole_from.max(times.whole_from),
             };
-            if times != own {
+            if times != own || !self.progress.contains_key(&table.lineage) {
                 restored = Some(restored.as_ref().unwrap_or(self).step(table.lineage, |it| it.times = times));
             }
         }
@@ -215,7 +232,7 @@ impl Catalog {
 
     pub(in crate::catalog) fn forget_progress_of_dropped(&mut self) {
         if !self.progress.is_empty() {
-            let lineages = std::collections::BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
+            let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
             self.progress.retain(|lineage, _| lineages.contains(lineage));
         }
     }
