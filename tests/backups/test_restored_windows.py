@@ -65,7 +65,7 @@ def test_events_wait_for_a_view_that_a_restore_has_left_out(original, upstream, 
     node = restored(original, start_cluster, tmp_path / "backup")
     for windows, clock in enumerate(["11:00", "12:00", "13:00"], 2):
         node.sql(f"INSERT INTO scans VALUES (3, '2024-05-01 {clock}Z')")
-        eventually(lambda: len(node.sql("SELECT * FROM counts")) == windows)
+        eventually(lambda windows=windows: len(node.sql("SELECT * FROM counts")) == windows)
     resume(node, upstream)
     node.sql(totals_of("cost"))
     eventually(lambda: node.sql("SELECT count(*) FROM scans") == [(1,)], what="the events' expiry")
