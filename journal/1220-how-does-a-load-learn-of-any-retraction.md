@@ -33,3 +33,11 @@ The rule is coarse: an `UPDATE` of unrelated rows stops a load from going on. Wi
 ## The cost
 
 Each write's counts are searched once for a negative one. In a counted table, a write that retracts adds one update to its tick.
+
+The median of 1,500 deletes by key, alternating between two tables of one three-node cluster, in three runs. It was a development build on three cores of a busy machine, with its data in memory,
+so a sync cost nothing. On disks, a node that has no copy of the row may now have to sync too.
+
+| Table | ms |
+| --- | --- |
+| Never loaded | 5.44, 4.92, 5.55 |
+| Counted | 5.58, 5.05, 5.64 |
