@@ -57,6 +57,16 @@ def test_a_file_that_only_has_anothers_bytes_is_loaded_with_the_label_that_is_ad
     assert numbers(db) == [1, 1, 2]
 
 
+def test_no_later_file_passes_one_that_is_refused_if_the_table_has_a_key(db, load, tmp_path):
+    db.execute("ALTER TABLE t ADD PRIMARY KEY (n)")
+    for place, day in enumerate(["mon", "tue", "mon", "wed"]):
+        (tmp_path / f"{place}.csv").write_text(f"n,day\n1,{day}\n")
+    [label] = [line[line.index("--label") :] for line in load(tmp_path, status=1).splitlines() if "--label" in line]
+    load(tmp_path / "2.csv", *shlex.split(label))
+    load(tmp_path)
+    assert db.execute("TABLE t").fetchall() == [(1, "wed")]
+
+
 def test_files_without_rows_are_no_copies(db, load, tmp_path):
     write(tmp_path / "saturday.csv")
     write(tmp_path / "sunday.csv")

@@ -108,11 +108,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         last_emptied,
     };
     run.note_contents(&files).await?;
+    // A key's later row replaces its earlier, and a watermark makes the earlier late.
+    let order_matters = table.table().map(|it| it.kind != sql::Kind::Table || it.watermark.is_some())?;
     let (mut has_repeat, mut copies) = (false, 0);
     for file in &files {
         let path = file.input.path.display();
         let tally = match run.load(file).await.with_context(|| format!("cannot load {path}")) {
-            // It must not keep a folder's later files out.
+            Err(error) if error.is::<SameBytes>() && files.len() > 1 && order_matters => {
+                remark!("{error:#}");
+                bail!("the files after that one were not loaded, as their order matters. {LEAVE_OUT}");
+            }
+            // It need not keep a folder's later files out.
             Err(error) if error.is::<SameBytes>() && files.len() > 1 => {
                 remark!("{error:#}");
                 copies += 1;
@@ -129,10 +135,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if has_repeat {
         remark!("Rows are not added twice, even if they were deleted since. {AGAIN}");
     }
-    ensure!(
-        copies == 0,
-        "all is loaded but the {copies} named above. Leave out a file that is a copy, or start its name with _ in its folder"
-    );
+    ensure!(copies == 0, "all is loaded but the {copies} named above. {LEAVE_OUT}");
     Ok(())
 }
 
@@ -152,6 +155,7 @@ async fn last_truncated(client: &mut Client, table: &Definition) -> Result<Optio
     Ok(last.filter(|(number, _)| *number > 1).map(|(_, time)| time))
 }
 
+const LEAVE_OUT: &str = "Leave out a file that is a copy, or start its name with _ in its folder";
 const AGAIN: &str = "To load a file again, name it with a --label that it has not had, such as --label again";
 
 struct Run<'a> {
