@@ -62,13 +62,17 @@ impl Syntax {
         if room.is_fixed() { cache::compile(self, pattern) } else { self.compile(pattern).map(Rc::new) }
     }
 
+    /// Whether `pattern` is a text that must be all of another, or its start, its end or a part. No automaton is made for that.
+    pub fn only_compares(self, pattern: &str) -> bool {
+        let has_single_ends = !pattern.starts_with("%%") && !pattern.ends_with("%%");
+        self.is_like && !self.ignores_case && has_single_ends && !pattern.trim_matches('%').contains(['%', '_', '\\'])
+    }
+
     /// Arrow's answer, if it is sure to be quick.
     fn plain(self, pattern: &str, texts: &dyn Array) -> Option<Result<BooleanArray>> {
         let is_short = pattern.len() <= MAX_PLAIN_BYTES && pattern.matches('_').count() <= MAX_PLAIN_WILDCARDS;
-        let is_literal = || !self.ignores_case && !pattern.trim_matches('%').contains(['%', '_', '\\']);
-        let has_single_ends = !pattern.starts_with("%%") && !pattern.ends_with("%%");
         let matches = if self.ignores_case { ilike } else { like };
-        let is_plain = self.is_like && (is_short || (has_single_ends && is_literal()));
+        let is_plain = self.is_like && (is_short || self.only_compares(pattern));
         is_plain.then(|| Ok(matches(&texts, &Scalar::new(StringArray::from(vec![pattern])))?))
     }
 }

@@ -8,7 +8,7 @@ use datafusion::logical_expr::Operator;
 use super::pushdown::push;
 use super::{Top, Tree, definitions};
 use crate::functions::Internal;
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, Syntax};
 use crate::scalar::{Columns, Op, Scalar, build, may_be_long};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,6 +36,10 @@ impl Barrier {
         }
         let is_listed = match op {
             Op::And | Op::Or | Op::Not | Op::IsNull | Op::In => true,
+            Op::Infix(Operator::LikeMatch) => {
+                let like = Syntax { is_like: true, ignores_case: false };
+                args[1].as_text().is_some_and(|pattern| like.only_compares(pattern))
+            }
             Op::Infix(operator) => {
                 use Operator::{Eq, Gt, GtEq, IsNotDistinctFrom, Lt, LtEq, NotEq};
                 matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsNotDistinctFrom)

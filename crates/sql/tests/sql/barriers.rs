@@ -59,8 +59,16 @@ const TRAPS: &[&str] = &[
     "(s.note <> 'secret' OR 'a' ILIKE CASE WHEN s.id > 0 THEN {pattern} END)",
     "(s.cents < 500 OR 1 / 0 = 1)",
 ];
-const BESIDE: &[&str] =
-    &["true", "true", "s.id > 0", "s.id IN (1, 30, 31)", "s.cents IN (101, 777)", "s.note <> ''", "s.price > 1"];
+const BESIDE: &[&str] = &[
+    "true",
+    "true",
+    "s.id > 0",
+    "s.id IN (1, 30, 31)",
+    "s.cents IN (101, 777)",
+    "s.note <> ''",
+    "s.note LIKE '%e%' IS NOT NULL",
+    "s.price > 1",
+];
 /// `{}` is a trap.
 const PROBES: &[&str] = &[
     "SELECT id FROM shown s WHERE {}",
@@ -85,7 +93,7 @@ const PROBES: &[&str] = &[
     "WITH s AS (SELECT * FROM shown) SELECT id FROM s WHERE {} EXCEPT SELECT id + 5 FROM s",
     "WITH RECURSIVE r (id) AS (SELECT 29 UNION SELECT s.id FROM r JOIN shown s ON s.id = r.id + 1 WHERE {}) TABLE r",
     // The reader's own rows are read by the view's keys, if those are few.
-    "SELECT own.id FROM own JOIN shown s USING (id) WHERE s.cents = 777 AND 'a' LIKE CASE WHEN own.id = 30 THEN {pattern} END",
+    "SELECT own.id FROM own JOIN shown s USING (id) WHERE s.cents IN (101, 777) AND 'a' LIKE CASE WHEN own.id = 30 THEN {pattern} END",
 ];
 
 /// One that is too large.
@@ -152,5 +160,9 @@ fn a_key_passes_a_barrier_and_a_failing_filter_still_reaches_the_owners() {
         let plan = engine.rows(&format!("EXPLAIN SELECT * FROM {view} WHERE id = 1 AND 1 / cents = 0"));
         assert!(plan.contains("Lookup"), "{plan}");
         assert_eq!(plan.contains("Barrier"), view == "joined", "{plan}");
+    }
+    for (pattern, is_guarded) in [("1%", false), ("1_%", true)] {
+        let plan = engine.rows(&format!("EXPLAIN SELECT id FROM plain WHERE note LIKE '{pattern}'"));
+        assert_eq!(plan.contains("case("), is_guarded, "{plan}");
     }
 }
