@@ -10,6 +10,7 @@
 A sink that merges does the same whenever its history is lost.
 
 It still can't go on if retention has cut the topic, or if it sent no snapshot. A key that consumers have, and whose row went meanwhile, is then recorded nowhere. Past its quota it still stops.
+Nor can one that skips retractions. The first form let it, and a model that attacked that found that a row which came back was never sent.
 
 **Test:** `test_kafka_sinks_go_on_through_a_named_upgrade_and_by_the_difference_after_another` in `tests/upgrades/test_upgrading.py`, which asserted the error before.
 

@@ -11,6 +11,7 @@ takes the next of that name, with its columns and no new owner. Its destination 
 
 To refuse that too would have failed every run of a project with a sink, and left the backup behind. To hand the sink to whatever has the name at the drop would not have
 served a materialized view on a replaced model, which is dropped with it, and comes back later. To let every sink wait for its name would have had `DROP` and `CREATE` of a table empty a destination.
+At first a restore left out a sink that was waiting, as a model that attacked the fix found.
 
 **Test:** `tests/connectors/test_dropping_under_sinks.py`, with dbt itself.
 

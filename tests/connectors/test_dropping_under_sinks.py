@@ -7,7 +7,7 @@ import subprocess
 
 import psycopg
 import pytest
-from harness import ROOT, eventually, require
+from harness import ROOT, deltrie, eventually, require
 from harness.postgres_sink import create, delivered, node, server  # noqa: F401
 from harness.sinks import failure, times_in, wait_delivered
 
@@ -42,6 +42,39 @@ def test_it_waits_for_a_relation_that_fits_and_is_no_strangers(node, server):
     assert server.sql("TABLE t") == [(1, 1)]
     node.sql("DROP TABLE t; CREATE TABLE t AS SELECT 'new' AS note, 3 AS n, 2 AS id")
     assert delivered(node, server) == [(2, 3)]
+
+
+@pytest.mark.parametrize("on_retraction", ["stop", "skip"])
+def test_one_that_only_appends_says_so_if_its_topic_cannot_tell_what_is_new(node, broker, on_retraction):
+    topic = broker.topic()
+    options = f"{topic.options}, envelope = 'append', on_retraction = '{on_retraction}'"
+    node.sql("CREATE TABLE t AS SELECT 1 AS id")
+    node.sql(f"CREATE SINK s FROM t INTO KAFKA ({options})")
+    wait_delivered(node)
+    node.sql("ALTER TABLE t RENAME TO t__dbt_backup; CREATE TABLE t AS SELECT 2 AS id")
+    node.sql("DROP TABLE t__dbt_backup CASCADE")
+    eventually(lambda: "replace = true" in failure(node))
+    node.sql("DROP SINK s")
+    node.sql(f"CREATE SINK s FROM t INTO KAFKA ({options}, replace = true)")
+    wait_delivered(node)
+    assert topic.values() == [{"id": 1}, {"id": 2}]
+
+
+def test_one_that_waits_is_restored_and_goes_on(start_cluster, node, server, tmp_path):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("ALTER TABLE t RENAME TO t__dbt_backup; DROP TABLE t__dbt_backup CASCADE")
+    restored = start_cluster("restored", workers=1)[0]
+    for command, at in [("backup", node), ("restore", restored)]:
+        done = deltrie(command, tmp_path / "backup", "--at", at.address)
+        assert done.returncode == 0, done.stderr
+    node.sql("DROP SINK s")
+    restored.sql("CREATE TABLE t AS SELECT 1 AS id")
+    restored.sql(f"ALTER SINK s SET (connection = '{server.url}', replace = true)")
+    restored.sql("ALTER SINK s RESUME")
+    assert delivered(restored, server) == [(1,)]
 
 
 def test_sinks_follow_dbts_models_from_run_to_run(node, server, broker, tmp_path):

@@ -11,6 +11,13 @@ from harness import eventually
 from harness.kafka_messages import node, read  # noqa: F401
 
 COMPACTED = {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"}
+UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+SPELLINGS = [
+    ("CITEXT", "Ada", "ada"),
+    ("NUMERIC", "1.50", "1.5"),
+    ("UUID", UUID.upper(), UUID),
+    ("TIMESTAMPTZ", "2024-01-01 01:00:00+01", "2024-01-01 00:00:00+00"),
+]
 
 
 def create(node, topic, columns, options):
@@ -55,7 +62,7 @@ def test_a_source_with_other_keys_stops_where_compaction_has_left_only_a_tombsto
     comes_to_have(node, [(2, "east")])
 
 
-@pytest.mark.parametrize(("kind", "old", "new"), [("CITEXT", "Ada", "ada"), ("NUMERIC", "1.50", "1.5")])
+@pytest.mark.parametrize(("kind", "old", "new"), SPELLINGS)
 def test_a_key_that_two_partitions_may_spell_apart_stops_the_source(node, broker, kind, old, new):
     topic, upsert = broker.topic(2), "envelope = 'upsert'"
     create(node, topic, f"id {kind} PRIMARY KEY", upsert)

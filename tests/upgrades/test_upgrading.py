@@ -106,7 +106,7 @@ def test_kafka_sinks_go_on_through_a_named_upgrade_and_by_the_difference_after_a
         builds.install(each, BINARY)
     cluster.restart_all()
     node.sql("INSERT INTO t VALUES (4)")
-    why = eventually(lambda: "does not have all its rows" in (why := failure(node)) and why, what="the sink's error")
+    why = eventually(lambda: "does not add up" in (why := failure(node)) and why, what="the sink's error")
     assert "upgrade" in why and "DROP SINK" in why and "replace = true" in why and "Subscribe" not in why
     assert sorted((it["row"]["sum"], it["diff"]) for it in cut.values()) == [(1, -1), (3, 1)]
 

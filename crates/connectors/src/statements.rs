@@ -240,6 +240,7 @@ impl Execution<'_> {
 
     async fn set_options(&self, catalog: &Catalog, options: &BTreeMap<String, OptionValue>) -> Result<Vec<String>> {
         let mut existing = Connector::clone(catalog.connector(self.object, self.name)?);
+        catalog.find_awaited(&mut existing)?;
         // What is sealed under a lost key can't be compared with its replacement.
         for (name, old) in existing.options.iter_mut() {
             if let Some(new) = options.get(name).filter(|_| catalog.option_text(name, old).is_err()) {

@@ -35,6 +35,8 @@ use crate::format::json::Object;
 use crate::memory::converting;
 
 const MAX_BRIEF_MESSAGES: usize = 1024;
+/// With its hyphens.
+const UUID_BYTES: usize = 36;
 const TIMESTAMP: SqlType = SqlType::Timestamp(TimeZone::Without);
 
 /// Why a message is rejected.
@@ -395,6 +397,12 @@ fn check_spelling(key: &Row, columns: &Columns) -> Result<(), Rejection> {
     let unusual = columns.message_key.iter().find_map(|&column| {
         let is_usual = |text: &str| match columns.item_type(column) {
             SqlType::Citext => text.to_lowercase() == text,
+            SqlType::Uuid => text.len() == UUID_BYTES && !text.contains(char::is_uppercase),
+            // Any sign after the date begins an offset.
+            SqlType::Timestamp(TimeZone::With) => {
+                let offset = text.split_once(':').and_then(|(_, time)| time.split_once(['+', '-']));
+                offset.is_none_or(|(_, offset)| offset.bytes().all(|byte| b"0:".contains(&byte)))
+            }
             SqlType::Numeric => !(text.contains('.') && text.ends_with('0')),
             _ => true,
         };

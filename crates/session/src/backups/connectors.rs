@@ -141,6 +141,7 @@ impl SealedConnectors {
 fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) -> Option<Connector> {
     let role = match &old.role {
         Role::Source { tables } => Role::Source { tables: tables.iter().map(|id| new_id(*id)).collect::<Option<_>>()? },
+        Role::Sink { .. } if old.awaits_relation() => old.role.clone(),
         Role::Sink { from } => Role::Sink { from: new_id(*from)? },
     };
     let unreadable = old.unreadable.iter().filter(|(_, why)| !matches!(why, Unreadable::Before(_)));

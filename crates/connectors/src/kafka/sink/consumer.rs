@@ -122,10 +122,10 @@ impl Consumer {
     fn note_losses(&mut self, is_uncut: bool) -> Result<()> {
         let Settings { envelope, appends, skips_retractions, skips_snapshot, .. } = self.settings;
         let loses_rows = self.is_compacted && envelope == Envelope::None && !self.settings.key.is_empty();
-        self.tally.is_whole = is_uncut && !skips_snapshot && !loses_rows;
+        self.tally.is_whole = is_uncut && !skips_snapshot && !skips_retractions && !loses_rows;
         if self.purpose == Purpose::GoingOn {
             let hint = "DROP SINK, and create it again with a new topic, or with replace = true if its consumers can take a second snapshot.";
-            let message = "the sink can't go on by the difference, since its topic does not have all its rows";
+            let message = "the sink can't go on by the difference, since its topic does not add up to its rows";
             return if self.tally.is_whole { Ok(()) } else { Err(Error::new(NOT_READY, message).with_hint(hint)) };
         } else if skips_retractions || envelope == Envelope::None && !appends && !self.tally.is_whole {
             return Err(Error::new(

@@ -209,6 +209,12 @@ impl Writer {
 
     /// Adds what gives consumers the rows that are here, in place of those that are there.
     pub fn correct(&mut self, step: Step, Difference { key, here, there, count, .. }: &Difference) -> Result<()> {
+        if self.settings.appends && there.is_some() {
+            return Err(for_good(Error::new(
+                RETRACTED,
+                "the sink only appends, but its topic has rows that have gone",
+            )));
+        }
         let mut rows = here.iter().map(|row| (row, *count)).chain(there.iter().map(|row| (row, -count)));
         rows.try_for_each(|(row, diff)| self.add(Step { is_snapshot: false, ..step }, key, row, diff))
     }
