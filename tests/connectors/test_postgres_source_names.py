@@ -15,6 +15,8 @@ SCHEMAS = """CREATE SCHEMA live; CREATE SCHEMA next;
     CREATE TABLE live.t (id int PRIMARY KEY, load text); CREATE TABLE next.t (LIKE live.t INCLUDING ALL);
     INSERT INTO live.t VALUES (1, 'monday'); INSERT INTO next.t VALUES (1, 'tuesday')"""
 SWAP_SCHEMAS = "ALTER SCHEMA live RENAME TO x; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA x RENAME TO next"
+SWAP_TABLES = """INSERT INTO staging SELECT id, 2 FROM t;
+    ALTER TABLE t RENAME TO x; ALTER TABLE staging RENAME TO t; ALTER TABLE x RENAME TO staging"""
 SHADOW = """CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1);
     CREATE TABLE shadow (LIKE t INCLUDING ALL); INSERT INTO shadow VALUES (1, 2)"""
 TAKE_ITS_PLACE = "DROP TABLE t; ALTER TABLE shadow RENAME TO t"
@@ -40,12 +42,13 @@ def tables(source):
 @pytest.mark.parametrize(
     "swap",
     [
-        """INSERT INTO staging SELECT id, 2 FROM t;
-           ALTER TABLE t RENAME TO x; ALTER TABLE staging RENAME TO t; ALTER TABLE x RENAME TO staging""",
+        SWAP_TABLES,
         "UPDATE t SET m = 2; ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME m TO n; ALTER TABLE t RENAME x TO m",
         "UPDATE t SET m = 2; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n",
+        f"{SWAP_TABLES}; ALTER TABLE t ALTER n TYPE bigint; ALTER TABLE staging ADD later int",
+        f"{SWAP_TABLES}; ALTER TABLE staging ALTER n TYPE bigint",
     ],
-    ids=["tables", "columns", "a column for a dropped one"],
+    ids=["tables", "columns", "a column for a dropped one", "beside a rebuild and a copy", "for one that is copied"],
 )
 def test_what_is_swapped_in_by_renames_does_not_show_before_its_rows(source, swap):
     setup = """CREATE TABLE t (id int PRIMARY KEY, n int, m int); CREATE TABLE staging (LIKE t INCLUDING ALL);
@@ -55,10 +58,12 @@ def test_what_is_swapped_in_by_renames_does_not_show_before_its_rows(source, swa
     with ThreadPoolExecutor() as pool, source.node.connect(prepare_threshold=None) as reader:
         done = pool.submit(lambda: (source.upstream.sql(swap), source.catch_up()))
         while not done.done():
-            with contextlib.suppress(psycopg.OperationalError):
+            # A name is missing while the table that has given it up is published, and the one that takes it is not.
+            with contextlib.suppress(psycopg.OperationalError, psycopg.errors.UndefinedTable):
                 seen.add(reader.execute(query).fetchone())
         done.result()
     assert seen <= {(30_000, 30_000), (30_000, 60_000)} and source.node.sql(query) == [(30_000, 60_000)]
+    assert tables(source) == ["marks", "staging", "t"]
 
 
 def test_names_follow_two_schemas_that_swap_theirs(source):

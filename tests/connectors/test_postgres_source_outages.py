@@ -38,6 +38,17 @@ def undone_by_a_restore(source):
     source.upstream.start()
 
 
+def freeze(upstream, process, idle_event):
+    """It must not be stopped with a lock that others would wait for."""
+    is_idle = f"SELECT 1 FROM pg_stat_activity WHERE pid = {process} AND wait_event ILIKE '{idle_event}'"
+    while True:
+        eventually(lambda: upstream.sql(is_idle))
+        os.kill(process, signal.SIGSTOP)
+        if upstream.sql(is_idle):
+            return
+        os.kill(process, signal.SIGCONT)
+
+
 def is_refused(node, query):
     with contextlib.suppress(Refused):
         return node.sql(query) is None
@@ -95,15 +106,9 @@ def test_a_copy_gets_no_row_twice_while_the_log_is_slow_to_be_flushed(alone):
         # It has asked for so long that the log would have been flushed by now.
         waits = """SELECT 1 FROM pg_stat_activity WHERE application_name = 'deltrie' AND query LIKE '%wal_insert_lsn%'
             AND query_start > backend_start + '1 s'"""
-        is_asleep = f"SELECT 1 FROM pg_stat_activity WHERE pid = {wal_writer} AND wait_event = 'WalWriterMain'"
         with source.paused():
             upstream.sql("SET synchronous_commit = on; ALTER TABLE t ALTER n TYPE bigint")
-            # It must not be stopped with a lock that others would wait for.
-            os.kill(wal_writer, signal.SIGSTOP)
-            while not upstream.sql(is_asleep):
-                os.kill(wal_writer, signal.SIGCONT)
-                eventually(lambda: upstream.sql(is_asleep))
-                os.kill(wal_writer, signal.SIGSTOP)
+            freeze(upstream, wal_writer, "WalWriterMain")
             upstream.sql("INSERT INTO t VALUES (1, 1)")
         try:
             eventually(lambda: upstream.sql(waits) or source.node.sql("TABLE shop.t"))
@@ -141,3 +146,17 @@ def test_a_source_that_cannot_connect_stands_still_until_it_has_caught_up(source
     assert node.sql("TABLE shop.t") == [(1, False)]
     upstream.sql("ALTER USER feed LOGIN")
     assert eventually(lambda: [node.sql(overdue)]) == [[]]
+
+
+@pytest.mark.slow
+def test_so_does_one_whose_sender_is_frozen_while_the_server_answers(source):
+    node, upstream = source.create("CREATE TABLE t AS SELECT 1 AS n").node, source.upstream
+    [(sender,)] = upstream.sql("SELECT active_pid FROM pg_replication_slots")
+    query = "SELECT count(*) FROM shop.t WHERE now() > '2001-01-01'"
+    freeze(upstream, sender, "WalSenderWaitForWal")
+    try:
+        upstream.sql("INSERT INTO t VALUES (2)")
+        eventually(lambda: is_refused(node, query))
+    finally:
+        os.kill(sender, signal.SIGCONT)
+    assert eventually(lambda: node.sql(query)) == [(2,)]

@@ -166,6 +166,8 @@ pub fn unsettle<'a>(source: &'a mut Connector, table: RelationId, why: &str) -> 
 #[derive(Default)]
 pub struct Migration {
     successors: Option<Successors>,
+    /// The tables that its statements are about, under the names that those use.
+    named: Vec<Arc<Relation>>,
     /// Those of all its targets.
     lost_labels: Vec<(String, String)>,
 }
@@ -176,7 +178,9 @@ impl Migration {
         let (catalog, mut statements) = (task.node.known_catalog(), Vec::new());
         let mut migration = Self::default();
         for (target, filling) in targets {
-            statements.extend(target.statement(&catalog)?.map(|statement| (statement, filling)));
+            let Some(statement) = target.statement(&catalog)? else { continue };
+            statements.push((statement, filling));
+            migration.named.push(current(&catalog, target.table)?);
             migration.lost_labels.extend(target.lost_labels);
         }
         migration.lost_labels.sort_unstable();
@@ -189,6 +193,12 @@ impl Migration {
     }
 
     fn run(&self, catalog: &Catalog, statement: &Alter) -> Result<Altered> {
+        for table in &self.named {
+            if current(catalog, table.lineage)?.qualified != table.qualified {
+                let message = format!("table \"{}\" has given its name to another during its migration", table.name);
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
         catalog.follow_without(statement, &self.lost_labels)
     }
 

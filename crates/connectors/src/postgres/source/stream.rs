@@ -105,6 +105,8 @@ struct Stream<'a> {
     /// For each write with rows that has yet to commit: its position, its `unsent_since`, and its number of rows.
     in_flight: VecDeque<(Lsn, SystemTime, u64)>,
     unsent_rows: u64,
+    /// What `received` and `unsent_rows` were at the last report.
+    reported: (Lsn, u64),
     last_turn: Instant,
     next_turn: Instant,
     /// When the last review ended, and how long it took.
@@ -254,6 +256,7 @@ impl<'a> Stream<'a> {
             sent: (at, now),
             in_flight: VecDeque::new(),
             unsent_rows: 0,
+            reported: (at, 0),
             last_turn: now,
             next_turn: now,
             last_review: (now, Duration::ZERO),
@@ -484,13 +487,15 @@ impl<'a> Stream<'a> {
         let waiting = [self.in_flight.front().map(|it| it.1), self.unsent_since, self.unreached.map(|it| it.1)];
         let behind_since = waiting.into_iter().flatten().min();
         let has_got_on = committed > self.start || behind_since.is_none();
+        let has_read = std::mem::replace(&mut self.reported, (self.received, self.unsent_rows)) != self.reported;
+        let steps = u64::from(has_read || behind_since.is_none());
         let table_behind_since = self.on.task.current(&self.on.task.node.known_catalog())?.table_behind_since();
         let table_behind_since = table_behind_since.map(|time| SystemTime::UNIX_EPOCH + Duration::from_millis(time.0));
         let behind_since = behind_since.into_iter().chain(table_behind_since).min();
         let progress = Progress { state: "running", position: committed.to_string(), behind_since, records };
         if has_got_on {
             self.on.task.report(progress);
-            self.on.task.node.tasks().update(self.on.task.connector.id, 0, |report| report.steps += 1);
+            self.on.task.node.tasks().update(self.on.task.connector.id, 0, |report| report.steps += steps);
         } else {
             self.on.task.report_attempt(progress);
         }

@@ -147,7 +147,8 @@ impl Followed {
     ) -> Result<Vec<Oid>> {
         let (all, mut freed) = (Self::all(catalog, source)?, Vec::new());
         for left in all.iter().filter(|it| !is_member(it.shape.oid)) {
-            let Some(heir) = published.iter().find(|it| it.sql_name() == left.shape.sql_name()) else { continue };
+            let is_namesake = |it: &&&Shape| (&it.schema, &it.name) == (&left.shape.schema, &left.shape.name);
+            let Some(heir) = published.iter().find(is_namesake) else { continue };
             let is_renamed = |it: &&Self| it.shape.oid == heir.oid && it.shape.sql_name() != heir.sql_name();
             if let Some(shadow) = all.iter().find(is_renamed).filter(|_| !freed.contains(&heir.oid))
                 && left.dropped(catalog, source)?.is_none()
