@@ -160,3 +160,18 @@ def test_so_does_one_whose_sender_is_frozen_while_the_server_answers(source):
     finally:
         os.kill(sender, signal.SIGCONT)
     assert eventually(lambda: node.sql(query)) == [(2,)]
+
+
+def test_an_idle_log_that_is_flushed_up_to_the_middle_of_a_record_does_not_leave_the_source_behind(alone):
+    with Upstream(18, autovacuum="off") as upstream, upstream.connect(autocommit=False) as batch_job:
+        node = Following(alone[0], upstream).create("CREATE TABLE t (n int)").node
+        # It would add a record to the log every 15 s.
+        [(writer,)] = upstream.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
+        freeze(upstream, writer, "Bgwriter%")
+        try:
+            batch_job.execute("SELECT pg_logical_emit_message(true, 'long', repeat('x', 30000))")
+            [(end,)] = upstream.sql("SELECT pg_current_wal_insert_lsn()::text")
+            has_passed = f"SELECT 1 WHERE %s::pg_lsn >= '{end}'"
+            eventually(lambda: upstream.sql(has_passed, node.sql("SELECT position FROM system.sources")[0]))
+        finally:
+            os.kill(writer, signal.SIGCONT)

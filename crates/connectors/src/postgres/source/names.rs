@@ -27,6 +27,9 @@ struct Entry<'a> {
     is_stopped: bool,
 }
 
+/// Gives the name that a table asks for in one round.
+type Claim<'a> = &'a dyn Fn(&Entry) -> Option<String>;
+
 impl<'a> Theirs<'a> {
     fn of(shape: &'a Shape) -> Self {
         Self(&shape.schema, &shape.name)
@@ -106,7 +109,7 @@ fn deal(entries: &[Entry], is_foreign: impl Fn(&str) -> bool) -> Vec<String> {
         last.map(|last| last.ours.to_owned())
     };
     // Each round deals out the names that are still free to the settled tables that still have none.
-    let rounds: [&dyn Fn(&Entry) -> Option<String>; 5] = [
+    let rounds: [Claim; 5] = [
         &|it| it.theirs.is_public().then(|| it.theirs.1.to_owned()),
         &heritage,
         &|it| Some(it.ours.to_owned()),

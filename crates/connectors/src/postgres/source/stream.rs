@@ -649,11 +649,16 @@ impl<'a> Stream<'a> {
         let known = self.tables.values().map(|it| Known { table: &it.table, is_saved: self.is_saved(&it.table) });
         let others = Vec::from_iter(jobs.tables().filter(|it| !self.tables.contains_key(&it.shape.oid)));
         let mut findings = review::compare(task, upstream, claim, &Vec::from_iter(known), &others).await?;
-        // A connection that is cut in silence would otherwise pass for an idle one.
-        if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
-            && !upstream.slot(&slot_name(task.connector.id)).await?.is_some_and(|slot| slot.is_active)
-        {
-            return Err(Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication").into());
+        let is_overdue = |(_, seen): &(_, SystemTime)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING);
+        if let Some((end, _)) = self.unreached.filter(is_overdue) {
+            // A connection that is cut in silence would otherwise pass for an idle one.
+            if !upstream.slot(&slot_name(task.connector.id)).await?.is_some_and(|slot| slot.is_active) {
+                return Err(Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication").into());
+            }
+            // The log may have been flushed up to the middle of a record, which can't be received.
+            if end == self.reviewed.log_end {
+                upstream.have_log_flushed().await?;
+            }
         }
         self.unreached.get_or_insert((self.reviewed.log_end, SystemTime::now()));
         self.last_review = (Instant::now(), began.elapsed());

@@ -211,14 +211,18 @@ impl Upstream {
         };
         let (began, (mut flushed, inserted)) = (Instant::now(), ends().await?);
         if flushed < inserted {
-            // The log may end in the records of an open transaction, which only a later commit has flushed. This one is empty.
-            self.ask("SELECT pg_current_xact_id()", "").await?;
+            self.have_log_flushed().await?;
         }
         while flushed < inserted {
             tokio::time::sleep(POLL_PERIOD.max(began.elapsed() / 16)).await;
             (flushed, _) = ends().await?;
         }
         Ok(flushed)
+    }
+
+    /// An idle server leaves the end of its log unflushed for 15 s or more, unless that is a commit. So this makes an empty one.
+    pub async fn have_log_flushed(&self) -> Result<()> {
+        self.ask("SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_xact_id() END", "").await.map(drop)
     }
 
     /// Names this database in this run of its server. No restore can happen within one.
