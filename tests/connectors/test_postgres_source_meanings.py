@@ -12,6 +12,10 @@ Refused = psycopg.errors.ObjectNotInPrerequisiteState
 PARCELS = """CREATE TABLE t (id int PRIMARY KEY, depot int, kg int, cents int);
     INSERT INTO t VALUES (1, 7, 10, 500), (2, 8, 20, 900);
     CREATE TABLE u (id int PRIMARY KEY, depot int); INSERT INTO u VALUES (1, 8), (2, 8)"""
+ORDERS = """CREATE TYPE status AS ENUM ('open', 'done'); CREATE TABLE t (id int PRIMARY KEY, status status);
+    INSERT INTO t VALUES (1, 'open'), (2, 'done')"""
+RENAME_LABEL = "ALTER TYPE status RENAME VALUE 'open' TO 'pending'"
+USE_LABEL_AGAIN = "; ALTER TYPE status ADD VALUE 'open' BEFORE 'done'"
 NEEDS_DEPOT = {
     "listed": "WITH p (id, code, kg) AS (SELECT * FROM {0}) SELECT sum(kg) FROM p",
     "joined": "SELECT count(*) FROM {0} NATURAL JOIN shop.u",
@@ -75,13 +79,36 @@ def test_a_join_outlasts_a_migration_that_gives_both_its_sides_a_new_type(source
     assert node.sql("TABLE above") == [(32,)]
 
 
-@pytest.mark.parametrize("then", ["", "; ALTER TYPE status ADD VALUE 'open' BEFORE 'done'"], ids=["gone", "used again"])
+@pytest.mark.parametrize(
+    "helper, condition",
+    [
+        ("FUNCTION wanted(s shop.status) RETURNS bool LANGUAGE sql IMMUTABLE RETURN s = '{}'", "WHERE wanted(status)"),
+        ("VIEW wanted AS SELECT '{}'::shop.status AS status", "JOIN wanted USING (status)"),
+    ],
+    ids=["function", "view"],
+)
+def test_a_view_fails_until_what_names_a_renamed_label_for_it_is_replaced(source, helper, condition):
+    node = source.create(ORDERS).node
+    node.sql(f"CREATE {helper.format('open')}")
+    node.sql(f"CREATE MATERIALIZED VIEW v AS SELECT id FROM shop.t {condition}")
+    for migration in [RENAME_LABEL, "ALTER TABLE t ADD later int"]:
+        migrate(source, migration)
+        with pytest.raises(Refused, match="(?s)needs label 'open'.*Give .*wanted.* a query"):
+            node.sql("TABLE v")
+    node.sql(f"CREATE OR REPLACE {helper.format('pending')}")
+    assert node.sql("TABLE v") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "then",
+    ["", USE_LABEL_AGAIN, f"{USE_LABEL_AGAIN}; ALTER TYPE status RENAME TO state"],
+    ids=["gone", "used again", "with its type"],
+)
 def test_only_the_views_that_name_a_renamed_label_fail_until_they_are_replaced(source, then):
-    node = source.create("""CREATE TYPE status AS ENUM ('open', 'done'); CREATE TABLE t (id int PRIMARY KEY, status status);
-        INSERT INTO t VALUES (1, 'open'), (2, 'done')""").node
+    node = source.create(ORDERS).node
     view = "CREATE OR REPLACE MATERIALIZED VIEW {} AS SELECT id FROM shop.t WHERE status = '{}'"
     node.sql(f"{view.format('to_do', 'open')}; {view.format('done', 'done')}; CREATE VIEW above AS SELECT * FROM to_do")
-    migrate(source, "ALTER TYPE status RENAME VALUE 'open' TO 'pending'" + then, "ALTER TABLE t ADD later int")
+    migrate(source, RENAME_LABEL + then, "ALTER TABLE t ADD later int")
     source.check_equal()
     assert node.sql("TABLE done") == [(2,)]
     with pytest.raises(Refused, match="(?s)needs label 'open'.*Give .*to_do a query"):

@@ -95,13 +95,23 @@ impl Catalog {
         let root = definition.lineage();
         let earlier = definition.lack.take();
         let was_left_behind = earlier.is_some();
-        let own = earlier.filter(|lack| lack.root == root);
+        let own = earlier.clone().filter(|lack| lack.root == root);
+        // A root that does not read the table, such as a function, is not set aside itself. It is newer once it has been replaced.
+        let is_unmended = |lack: &Lack| self.current(lack.root).is_some_and(|it| it.id < old);
+        let lasting = earlier.filter(|lack| lack.is_final && (lack.root == root || is_unmended(lack)));
         let gone = || Some(Lack { why: self.following.as_ref()?.get(&old)?.clone(), root, is_final: true });
+        let gone_beneath = || {
+            let lacks = self.following.as_ref().filter(|lacks| !lacks.is_empty())?;
+            let inputs = self.with_all_inputs(definition.depends_on.iter().filter_map(|id| self.by_id(*id)));
+            inputs
+                .values()
+                .find_map(|it| Some(Lack { why: lacks.get(&it.id)?.clone(), root: it.lineage, is_final: true }))
+        };
         let inherited = || {
             let lacking = definition.depends_on.iter().find_map(|id| self.definitions.get(id)?.lack.as_ref());
             lacking.map(|lack| own.clone().unwrap_or_else(|| lack.clone()))
         };
-        let lack = match own.clone().filter(|it| it.is_final).or_else(gone).or_else(inherited) {
+        let lack = match lasting.or_else(gone).or_else(inherited).or_else(gone_beneath) {
             Some(lack) => lack,
             None => {
                 let added = match was_left_behind {

@@ -41,12 +41,14 @@ impl Refit {
             };
             let kept = was.filter(|&was| self.table.shape.columns[was].can_hold(new));
             let mut new_type = kept.is_none().then(|| new.our_type(&source.name, key.contains(&position)));
-            if let Some((was, held)) = kept.and_then(|was| Some((was, self.held_enum(was)?))) {
+            if let Some((was, held)) = was.and_then(|was| Some((was, self.held_enum(was)?)))
+                && new.enum_type.is_some()
+            {
                 for label in self.lost_labels(&self.table.shape.columns[was], new) {
                     lost_labels.push((held.clone(), label));
                     // Only a successor can leave views behind.
                     let is_array = SqlType::of_field(ours.schema.field(was)).item().is_some();
-                    new_type = Some(format!("{held}{}", if is_array { "[]" } else { "" }));
+                    new_type.get_or_insert_with(|| format!("{held}{}", if is_array { "[]" } else { "" }));
                 }
             }
             columns.push(TargetColumn { name, was, new_type, older_value: new.missing.clone() });
