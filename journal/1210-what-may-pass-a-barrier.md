@@ -19,6 +19,8 @@ computes by anything off the list does not pass either. In a materialized view n
 Behind a fence, its scan would send every shown row to the reader's node, and could not be subscribed to. So once the filters are in their last places, a one-off statement takes the barrier off such a scan,
 and puts the rest of the reader's filter under `CASE WHEN` the view's conditions. The owners still filter and summarize.
 
+At first each view of a stack repeated the `CASE`s beneath it, so sixteen ran out of memory. A model that attacked the fix found that. A new `CASE` now takes their place.
+
 It keeps the barrier if the statement has a join and the view's conditions can fail. A join reads one side's keys by only the conditions that can't, and narrows the other side by them.
 The reader's `LIKE` on its own table would then meet a row just if a hidden row had its key.
 
@@ -50,3 +52,4 @@ Before that `LIKE` was on the list, it took 33 ms for 13 to 19. Any other patter
 ## What is left
 
 As in PostgreSQL, the view's own conditions meet all rows. If one fails for a hidden row, a reader can find that row by comparisons. How long a query takes also depends on hidden rows.
+So does whether a `SERIALIZABLE` commit fails: a comparison that has passed the barrier of a view that joins is checked against all of the table's changes.

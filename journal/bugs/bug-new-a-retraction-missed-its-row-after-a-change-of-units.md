@@ -7,7 +7,9 @@
 **Cause:** Retractions match by value, and nothing told the stream that its values were no longer the table's.
 
 **Fix:** The log of a table's names also has the columns that `USING` gave other values. A producer that began earlier, or a batch that waited meanwhile, is refused a retraction that must
-match one. A `USING` that only casts the column does not count, since tools write that always. To apply the expression to the retraction would be a guess: the producer may have changed its units too.
+match one. A `USING` that only casts the column to its new type does not count, since tools write that always.
+A model that attacked the fix showed that some casts change values too. So a cast to any other type counts, as do a change of zone, one from `JSONB`, and one from a fraction to an integer.
+To apply the expression to the retraction would be a guess: the producer may have changed its units too.
 
 **Test:** `tests/writes/test_streams_across_changes.py`.
 

@@ -28,6 +28,11 @@ def test_a_host_that_would_match_any_certificate_beneath_it_is_refused(db):
         db.execute(f"CREATE SOURCE s FROM POSTGRES (connection = '{connection}', publication = 'p')")
 
 
+def test_an_empty_host_does_not_take_the_password_for_its_name(db):
+    with pytest.raises(psycopg.DataError, match="has an empty host"):
+        db.execute("CREATE SOURCE s FROM POSTGRES (connection = 'user=x host= password=..Tr0ub4dor', publication = 'p')")
+
+
 def test_no_part_of_a_password_that_has_an_at_sign_is_shown_or_logged(start_cluster):
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
     with Upstream() as upstream:

@@ -93,3 +93,15 @@ def test_a_grant_on_a_view_that_had_been_replaced_holds_in_a_restored_cluster(st
     copy.sql("ALTER USER ann PASSWORD 'ann secret'")
     with contextlib.closing(connect(copy, "ann")) as ann:
         assert run(ann, "TABLE v") == [(9,)]
+
+
+@pytest.mark.parametrize("read", ["own.over_v", "v"], ids=["through her own view", "granted first in one transaction"])
+def test_a_new_grant_opens_a_replaced_view_in_no_other_way(db, ann, read):
+    view = "CREATE OR REPLACE MATERIALIZED VIEW v WITH (retain = '1 hour') AS SELECT {} AS secret FROM t".format
+    run(db, f"{view('secret')}; GRANT SELECT ON v TO ann")
+    run(ann[1], "CREATE VIEW own.over_v AS SELECT * FROM v")
+    [(time,)] = run(db, "REVOKE SELECT ON t, v FROM ann; SELECT current_tick()")
+    run(db, f"INSERT INTO t VALUES ('hunter2'); BEGIN; GRANT SELECT ON v TO ann; {view('left(secret, 1)')}; COMMIT")
+    error = ending(ann[0], f"BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {read} AFTER {time} WITH (trust_time)")
+    assert isinstance(error, errors.InsufficientPrivilege)
+    assert sorted(run(ann[1], f"TABLE {read}")) == [("1",), ("h",)]

@@ -135,3 +135,14 @@ def test_a_snapshot_that_is_older_than_the_grant_meets_no_hidden_row(lone):
             ann.execute(PROBES[0])
         ann.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert ann.execute(PROBES[0]).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("lone", [VIEWS["filter"]], ids=["filter"], indirect=True)
+def test_a_deep_stack_of_granted_views_can_be_read(lone):
+    node = lone[0]
+    node.sql("CREATE VIEW n0 AS SELECT * FROM shown; INSERT INTO pay VALUES (5, 1, 10), (6, 1, 24)")
+    for n in range(1, 25):
+        node.sql(f"CREATE VIEW n{n} AS SELECT * FROM n{n - 1} WHERE 1 / (cents - 777) + cents <> {n}")
+    node.sql("GRANT SELECT ON " + ", ".join(f"n{n}" for n in range(25)) + " TO ann")
+    assert outcome(lone, "SELECT id FROM n24") == [(1,)]
+    assert outcome(lone, "BEGIN", "DECLARE c CURSOR FOR SUBSCRIBE n24", "FETCH 1 FROM c") != "54000"

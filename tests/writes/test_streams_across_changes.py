@@ -1,5 +1,7 @@
 """A stream that stays open while its table changes gains no right, and loses no retraction."""
 
+from datetime import datetime
+
 import pyarrow as pa
 import pytest
 from harness import Producer
@@ -54,3 +56,21 @@ def test_a_retraction_that_still_finds_its_row_is_taken(cluster, db, columns, ch
         db.execute(change)
         producer.write(2, row(5, -1))
     assert db.execute("TABLE t").fetchall() == []
+
+
+@pytest.mark.parametrize(
+    ("type", "value", "change"),
+    [
+        ("TIMESTAMP", datetime(2020, 1, 1, 5), "TIMESTAMPTZ"),
+        ("TIMESTAMP", datetime(2020, 1, 1, 5), "TIMESTAMP USING weight::date"),
+        ("JSONB", '{"b":1,"a":2}', "TEXT"),
+        ("TEXT", "abcdef", "TEXT USING weight::varchar(3)"),
+    ],
+)
+def test_a_retraction_is_refused_after_a_cast_that_changes_values(cluster, db, type, value, change):
+    db.execute(f"CREATE TABLE t (id INT, weight {type}); SET timezone = 'Asia/Tokyo'")
+    with Producer(cluster[1], "t") as producer:
+        producer.write(1, row(value, 1))
+        db.execute(f"ALTER TABLE t ALTER weight TYPE {change}")
+        with pytest.raises(pa.ArrowException, match="has got other values"):
+            producer.write(2, row(value, -1))

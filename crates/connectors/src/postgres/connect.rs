@@ -61,6 +61,7 @@ impl Server {
         let ConnectionString { mut config, tls } = connection_string::parse(options.require("connection")?)?;
         let name = match config.get_hosts() {
             [Host::Tcp(name)] if name.contains('@') => return Err(not_understood("has more than one @")),
+            [Host::Tcp(name)] if name.contains('=') => return Err(not_understood("has an empty host")),
             // OpenSSL would take a certificate for any name beneath it.
             [Host::Tcp(name)] if name.starts_with('.') && !config.get_hostaddrs().is_empty() => {
                 return Err(not_understood("has a host that starts with a dot"));

@@ -489,6 +489,8 @@ impl Draft<'_> {
             self.typed_default(&column).filter(|it| it != "NULL" || !gains_default || self.has_written_null(&column));
         let only_lengthens = matches!(action, ColumnAction::SetType { data_type, using: None }
             if self.catalog.only_lengthens(self.old, &column, data_type));
+        let gives_other_values = matches!(action, ColumnAction::SetType { data_type, using }
+            if self.catalog.following.is_none() && !self.catalog.keeps_values(&column, data_type, using.as_deref(), self.path));
         let former = column.clone();
         let new = &mut self.table.columns[position];
         match (action, sequence) {
@@ -520,7 +522,7 @@ impl Draft<'_> {
                 new.data_type.clone_from(data_type);
                 new.default = typed_default;
                 new.fill = Some(Fill::Converted(using.clone().unwrap_or_else(|| crate::quote_identifier(name))));
-                if self.catalog.following.is_none() && using.as_ref().is_some_and(|it| !is_cast_of(it, name)) {
+                if gives_other_values {
                     new.recomputations = Some(column.recomputations.unwrap_or(0).wrapping_add(1));
                 }
                 self.needs_rewrite = true;
@@ -557,13 +559,33 @@ impl Draft<'_> {
     }
 }
 
-/// Whether `expression` is just `column`, or one cast of it, as tools write in every `USING`.
-fn is_cast_of(expression: &str, column: &str) -> bool {
-    fn bare(expression: &ast::Expr) -> &ast::Expr {
-        if let ast::Expr::Nested(inner) = expression { bare(inner) } else { expression }
+impl Catalog {
+    /// Whether a value that a producer has written to `column` is still what it would write, once that has the type `to`.
+    /// Tools write a `USING` always, which only casts the column to that type.
+    fn keeps_values(&self, column: &TableColumn, to: &str, using: Option<&str>, path: &SearchPath) -> bool {
+        fn bare(expression: &ast::Expr) -> &ast::Expr {
+            if let ast::Expr::Nested(inner) = expression { bare(inner) } else { expression }
+        }
+        let declared = |data_type: &str| {
+            let column =
+                TableColumn { name: column.name.clone(), data_type: data_type.to_owned(), ..TableColumn::default() };
+            let (field, rule) = self.define_column(&mut Binder::new(self, None).on_path(path), &column).ok()?;
+            Some((SqlType::of_field(&field), rule.max_characters))
+        };
+        let is_itself =
+            |it: &ast::Expr| matches!(bare(it), ast::Expr::Identifier(name) if identifier(name) == column.name);
+        let only_casts = |whole: ast::Expr| match bare(&whole) {
+            ast::Expr::Cast { expr, data_type, .. } => {
+                is_itself(expr) && declared(&data_type.to_string()) == declared(to)
+            }
+            other => is_itself(other),
+        };
+        let is_alike = match (declared(&column.data_type), declared(to)) {
+            (Some((from @ SqlType::Timestamp(_), _)), Some((to @ SqlType::Timestamp(_), _))) => from == to,
+            (Some((SqlType::Jsonb, _)), Some((to, _))) => to == SqlType::Jsonb,
+            (Some((from, _)), Some((to, _))) => !to.is_integer() || !from.is_numeric() || from.is_integer(),
+            _ => true,
+        };
+        is_alike && using.is_none_or(|using| parse_expression(using).is_ok_and(only_casts))
     }
-    parse_expression(expression).is_ok_and(|whole| {
-        let value = if let ast::Expr::Cast { expr, .. } = bare(&whole) { expr } else { &whole };
-        matches!(bare(value), ast::Expr::Identifier(name) if identifier(name) == column)
-    })
 }

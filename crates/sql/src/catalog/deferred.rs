@@ -311,6 +311,7 @@ impl Deferred {
             made.push(&step.change);
             catalog = step.granted.confine(&step.change, base, &catalog, after)?;
         }
+        catalog.settle_granted_versions(base);
         let created = ids.into_iter().filter_map(|(old, new)| Some((old, catalog.by_id(new)?.clone()))).collect();
         Ok(Applied { catalog, created, made })
     }

@@ -243,6 +243,7 @@ impl Catalog {
         let is_closed = |it: &&Arc<Relation>| {
             it.kind != Kind::Function && !it.lineage.is_provisional() && !owner.has(Privilege::Select, it.lineage)
         };
+        inputs.iter().try_for_each(|input| owner.check_version(input))?;
         let Some(input) = inputs.iter().find(is_closed) else { return Ok(()) };
         let message = format!(
             "permission denied: \"{}\" reads \"{}\", on which its owner \"{}\" lacks SELECT",

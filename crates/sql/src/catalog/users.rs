@@ -148,6 +148,21 @@ impl Catalog {
         catalog
     }
 
+    /// Has each grant that is new since `base` be of its view's latest version. One commit may have replaced the view too.
+    pub(super) fn settle_granted_versions(&mut self, base: &Self) {
+        let mut settled = Vec::new();
+        for user in self.users().filter(|user| base.user(&user.name).is_none_or(|old| !std::ptr::eq(old, *user))) {
+            let reads = |user: &User, id| user.privileges.get(id).is_some_and(|it| it.contains(&Privilege::Select));
+            let is_new = |id| reads(user, id) && !base.user(&user.name).is_some_and(|old| reads(old, id));
+            let views = user.privileges.keys().filter(|id| is_new(*id)).filter_map(|id| self.current(*id));
+            let replaced = views.filter(|it| it.form == super::Form::View && it.id != it.lineage);
+            let mut user = user.clone();
+            user.granted_versions.extend(replaced.map(|view| (view.lineage, view.id)));
+            settled.push(user);
+        }
+        self.users.extend(settled.into_iter().map(|user| (user.name.as_str().into(), Arc::new(user))));
+    }
+
     /// `verifier` stands for the password, if `change` sets one.
     pub(super) fn alter_user(&self, change: &UserChange, verifier: &str) -> Result<Altered> {
         let UserChange { name, action, .. } = change;

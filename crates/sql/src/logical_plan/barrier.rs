@@ -105,15 +105,30 @@ fn merge(tree: &mut Tree, has_join: bool) {
     };
     merge(view, has_join);
     let Some(conditions) = view.conditions_of_scan() else { return };
+    let needs_guard = !conditions.is_empty() && !predicates.is_empty();
     // A join may read a scan's keys by only the conditions that can't fail, and choose the other side's rows by those keys.
-    let is_read_in_part = has_join && conditions.iter().any(Scalar::can_fail);
-    if is_read_in_part || conditions.iter().chain(predicates).any(Scalar::is_volatile) {
+    let is_lost = |it: &Scalar| it.can_fail() || is_guard(it) && predicates.iter().any(Scalar::can_fail);
+    if has_join && conditions.iter().any(is_lost) || conditions.iter().chain(predicates).any(Scalar::is_volatile) {
         return;
     }
-    let is_shown = build::and(conditions.iter().cloned());
-    let guarded = match conditions.is_empty() || predicates.is_empty() {
-        true => predicates.to_vec(),
-        false => vec![build::case([(is_shown, build::and(predicates.iter().cloned()))], build::boolean(false))],
-    };
+    let mut guarded = predicates.to_vec();
+    if needs_guard {
+        guarded =
+            vec![build::case([(build::and(conditions.iter().cloned()), build::and(guarded))], build::boolean(false))];
+        drop_guards(view);
+    }
     *tree = push(std::mem::replace(&mut **view, Tree::unit()), guarded);
+}
+
+fn is_guard(condition: &Scalar) -> bool {
+    matches!(condition.as_call(), Some((Op::Case, _)))
+}
+
+/// Takes from a scan the guards of the views beneath, once a new guard has them. Or each view would double them.
+fn drop_guards(scan: &mut Tree) {
+    match scan {
+        Tree::Map { input, .. } => drop_guards(input),
+        Tree::Filter { predicates, .. } => predicates.retain(|condition| !is_guard(condition)),
+        _ => {}
+    }
 }
