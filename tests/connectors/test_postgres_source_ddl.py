@@ -144,7 +144,8 @@ def test_a_snapshot_has_no_rows_of_a_partition_that_is_attached_during_it(source
         eventually(lambda: creating.done() or upstream.sql("SELECT 1 FROM pg_stat_activity WHERE query ^@ 'COPY'"))
         upstream.sql("ALTER TABLE t ATTACH PARTITION t2 FOR VALUES FROM (10) TO (20); INSERT INTO marks DEFAULT VALUES")
         creating.result()
-    counts = source.node.sql("SELECT (SELECT count(*) FROM shop.t), (SELECT count(*) FROM shop.marks)")
+    # They are refused together while the root is copied again.
+    counts = eventually(lambda: source.node.sql("SELECT (SELECT count(*) FROM shop.t), (SELECT count(*) FROM shop.marks)"))
     assert counts in ([(1, 0)], [(2, 1)])
 
 

@@ -29,7 +29,7 @@ def tables(source):
 
 @contextlib.contextmanager
 def slow_to_flush(upstream):
-    """A migration then waits 1.5 s for the end of the log, which is longer than the stream waits for it."""
+    """A migration then waits up to a second for the end of the log, which may be longer than the stream waits for it."""
     upstream.sql("ALTER SYSTEM SET wal_writer_delay = '500ms'")
     upstream.sql("SELECT pg_reload_conf()")
     try:

@@ -66,6 +66,26 @@ def test_what_is_swapped_in_by_renames_does_not_show_before_its_rows(source, swa
     assert tables(source) == ["marks", "staging", "t"]
 
 
+@pytest.mark.parametrize("more", ["", ", y int"], ids=["same columns", "other columns"])
+def test_tables_that_have_swapped_their_names_keep_their_own_shapes_and_errors(source, more):
+    setup = f"CREATE TABLE a (id int PRIMARY KEY, x numeric{more}); CREATE TABLE b (id int PRIMARY KEY, x numeric)"
+    node = source.create(f"{setup}; INSERT INTO a VALUES (1); INSERT INTO b VALUES (2)", "FOR TABLE marks, a, b").node
+    swap = "ALTER TABLE a RENAME TO q; ALTER TABLE b RENAME TO a; ALTER TABLE q RENAME TO b"
+    for transaction in swap, "ALTER TABLE b ALTER x SET DEFAULT 1":
+        source.upstream.sql(transaction)
+        source.catch_up()
+    while_paused(source, "INSERT INTO a VALUES (3); INSERT INTO b VALUES (4)")
+    source.catch_up()
+    assert tables(source) == ["a", "b", "marks"]
+    for name in "ab":
+        assert node.sql(f"SELECT * FROM shop.{name} ORDER BY 1") == source.upstream.sql(f"SELECT * FROM {name} ORDER BY 1")
+    for transaction in swap, "ALTER PUBLICATION p DROP TABLE a":
+        source.upstream.sql(transaction)
+        source.catch_up()
+    with pytest.raises(Refused, match='(?s)"shop.a" no longer follows public.a.*DROP TABLE shop.a'):
+        node.sql("TABLE shop.a")
+
+
 def test_names_follow_two_schemas_that_swap_theirs(source):
     source.create(SCHEMAS, "FOR ALL TABLES").upstream.sql(SWAP_SCHEMAS)
     source.catch_up()

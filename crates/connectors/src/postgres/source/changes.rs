@@ -5,6 +5,8 @@
 
 use std::collections::HashSet;
 
+use sql::Catalog;
+
 use super::drift::Loss;
 use super::pgoutput::{Change, Layout, Oid, Value, Xid};
 use super::refit::Start;
@@ -46,6 +48,14 @@ impl TableChanges {
             sends_our_key: false,
             odd_partitions: HashSet::new(),
             has_loose_key,
+        }
+    }
+
+    /// Goes on with the names that its table and its columns have now. All its rows must have been taken.
+    pub fn take_names_from(&mut self, catalog: &Catalog) {
+        assert_eq!(self.rows.len(), 0, "a position was written without some rows");
+        if let Some(relation) = catalog.by_id(self.table.relation.id) {
+            (self.table.relation, self.rows) = (relation.clone(), Rows::new(relation));
         }
     }
 

@@ -87,7 +87,7 @@ pub fn rename_tables(catalog: &mut Catalog, source: &mut Connector, before: &[Fo
         }
     }
     if has_renamed {
-        Followed::save_all(catalog, source, all)?;
+        Followed::save_all(catalog, source, &all)?;
         Followed::restate_stops(catalog, source)?;
     }
     Ok(has_renamed)

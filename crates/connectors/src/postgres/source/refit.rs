@@ -128,9 +128,9 @@ impl Refit {
                 .and_then(|()| refit.add_labels(&mut trial))
                 .and_then(|()| refit.target(source)?.begin(&mut trial));
             match (refit.later.flaw(), begun) {
-                (Some(why), _) => refit.stop(source, &why)?,
+                (Some(why), _) => refit.stop(catalog, source, &why)?,
                 (None, Ok(())) => *catalog = trial,
-                (None, Err(error)) if is_about_a_value(&error) => refit.stop(source, &error.message)?,
+                (None, Err(error)) if is_about_a_value(&error) => refit.stop(catalog, source, &error.message)?,
                 (None, Err(error)) => return Err(error),
             }
         }
@@ -138,7 +138,7 @@ impl Refit {
     }
 
     /// Our table then stands for the later one, which would otherwise be taken for a newcomer again and again.
-    fn stop(&self, source: &mut Connector, why: &str) -> Result<()> {
+    fn stop(&self, catalog: &Catalog, source: &mut Connector, why: &str) -> Result<()> {
         let mut table = self.table.clone();
         if !table.shape.shares_ids_with(&self.later) {
             table.shape.forget_ids();
@@ -146,7 +146,7 @@ impl Refit {
         }
         (table.shape.schema, table.shape.name) = (self.later.schema.clone(), self.later.name.clone());
         table.stop(source, why);
-        table.save(source)
+        table.save(catalog, source)
     }
 
     fn add_labels(&self, catalog: &mut Catalog) -> Result<()> {
@@ -255,7 +255,7 @@ impl Prepared {
                 let names = Vec::from_iter(shape.columns.iter().map(|column| column.name.as_str()));
                 rename_columns(&mut catalog, relation.lineage, &names)?;
                 let table = Followed { relation: current(&catalog, relation.lineage)?, shape: shape.clone() };
-                table.save(&mut source)?;
+                table.save(&catalog, &mut source)?;
                 self.refused.get(&shape.oid).into_iter().for_each(|why| table.stop(&mut source, why));
                 source.unsettled.remove(&relation.lineage);
             }

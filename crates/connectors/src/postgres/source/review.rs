@@ -91,7 +91,7 @@ pub async fn compare(
         claim.confirm().await?;
         let record = |catalog: &mut Catalog, source: &mut Connector| {
             dead.save(source)?;
-            saved.iter().try_for_each(|table| table.save(source))?;
+            saved.iter().try_for_each(|table| table.save(catalog, source))?;
             stopped.iter().for_each(|(table, why)| table.stop(source, why));
             lost.iter().try_for_each(|(table, loss)| table.lose(catalog, source, loss))?;
             dropped.iter().try_for_each(|table| table.drop_or_stop(catalog, source, "it was dropped"))

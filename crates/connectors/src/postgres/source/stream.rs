@@ -460,10 +460,13 @@ impl<'a> Stream<'a> {
             let staged = self.stage(batches).await?;
             self.finish_part().await?;
             self.staged = None;
-            self.take_pending()
-                .unwrap_or_default()
-                .publish(self.on.task, self.writer()?, position, &staged, |_| Ok(()))
-                .await?;
+            let pending = self.take_pending().unwrap_or_default();
+            let may_rename = !pending.tables.is_empty();
+            pending.publish(self.on.task, self.writer()?, position, &staged, |_| Ok(())).await?;
+            if may_rename {
+                let catalog = self.on.task.node.catalog().await?;
+                self.tables.values_mut().for_each(|table| table.take_names_from(&catalog));
+            }
             self.has_staged_backlog = false;
         } else {
             self.writer()?.send(position, &batches).await?;

@@ -59,7 +59,7 @@ impl Followed {
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
         let table = Self { relation, shape: shape.clone() };
         shape.flaw().iter().for_each(|why| table.stop(source, why));
-        table.save(source).map(|()| table)
+        table.save(catalog, source).map(|()| table)
     }
 
     /// Has `source` copy the table of this `shape` while it goes on with the others. Gives our table for it, which may be one that
@@ -111,7 +111,7 @@ impl Followed {
                 saved.shape.require_slot();
             }
         }
-        saved.save(source)
+        saved.save(catalog, source)
     }
 
     fn saved(source: &Connector, relation: &Arc<Relation>) -> Result<Self> {
@@ -120,11 +120,9 @@ impl Followed {
     }
 
     /// Saves `all` of a source's tables under the names that they and their columns have now.
-    pub fn save_all(catalog: &Catalog, source: &mut Connector, all: Vec<Self>) -> Result<()> {
+    pub fn save_all(catalog: &Catalog, source: &mut Connector, all: &[Self]) -> Result<()> {
         source.notes.retain(|name, _| !name.starts_with(NOTE_PREFIX));
-        for Self { relation, shape } in all {
-            Self { relation: current(catalog, relation.lineage)?, shape }.save(source)?;
-        }
+        all.iter().try_for_each(|table| table.save(catalog, source))?;
         stored_as_text(catalog, source).map(|found| source.stored_as_text = found)
     }
 
@@ -132,7 +130,7 @@ impl Followed {
     pub fn forget_ids(catalog: &Catalog, source: &mut Connector) -> Result<()> {
         Self::all(catalog, source)?.into_iter().try_for_each(|mut table| {
             table.shape.forget_ids();
-            table.save(source)
+            table.save(catalog, source)
         })
     }
 
@@ -180,8 +178,10 @@ impl Followed {
         Ok(())
     }
 
-    pub fn save(&self, source: &mut Connector) -> Result<()> {
-        source.notes.insert(note_name(&self.relation), serde_json::to_string(&self.shape).map_err(Error::internal)?);
+    /// The note goes by the table's name in `catalog`. The one that we know it by may have passed to another.
+    pub fn save(&self, catalog: &Catalog, source: &mut Connector) -> Result<()> {
+        let relation = current(catalog, self.relation.lineage)?;
+        source.notes.insert(note_name(&relation), serde_json::to_string(&self.shape).map_err(Error::internal)?);
         Ok(())
     }
 
