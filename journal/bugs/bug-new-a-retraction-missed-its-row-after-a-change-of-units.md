@@ -14,3 +14,5 @@ To apply the expression to the retraction would be a guess: the producer may hav
 **Test:** `tests/writes/test_streams_across_changes.py`.
 
 **Cost:** one optional field in a column's entry, and one in the log. A producer that is opened anew, or a statement, is still believed.
+
+**Still open:** a column that is dropped, and replaced by another of its name with other values. `tests/known_bugs/test_hidden_rows_and_retractions.py` is expected to fail.
