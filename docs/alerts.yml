@@ -53,7 +53,7 @@ groups:
       - alert: DeltrieViewFailed
         expr: max by (relation) (deltrie_arrangement_failed) == 1
         labels: {severity: page}
-        annotations: {summary: "The view {{ $labels.relation }} has outgrown a node, and can't be read."}
+        annotations: {summary: "The view {{ $labels.relation }} has failed. Reading it says why."}
       - alert: DeltrieViewUnreadable
         expr: max by (view) (deltrie_view_failed) == 1
         for: 5m
