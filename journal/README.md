@@ -426,6 +426,15 @@ These thirty explain the present design, in an order in which to read them.
 - [1161](1161-why-did-a-warm-move-hold-the-views-back.md) Why did a warm move hold the views back?
 - [1162](1162-are-a-thousand-workers-fresh.md) Are a thousand workers fresh?
 - [1165](1165-why-did-one-seed-in-400-fail.md) Why did one seed in 400 fail?
+- [1200](1200-what-outlives-a-tick-that-never-commits.md) What outlives a tick that never commits?
+- [1201](1201-when-do-several-owners-parts-add-up.md) When do several owners' parts add up?
+- [1202](1202-can-the-seeded-tests-find-these-bugs.md) Can the seeded tests find these bugs?
+- [1210](1210-what-may-pass-a-barrier.md) What may pass a barrier?
+- [1220](1220-how-does-a-load-learn-of-any-retraction.md) How does a load learn of any retraction?
+- [1230](1230-how-does-a-reader-cross-a-change-of-type.md) How does a reader cross a change of type?
+- [1240](1240-when-does-a-followed-table-get-its-new-name.md) When does a followed table get its new name?
+- [1250](1250-how-does-the-suite-stop-failing-by-chance.md) How does the suite stop failing by chance?
+- [1251](1251-what-did-the-release-of-8e0aceb0-fix-in-place.md) What did the release of 8e0aceb0 fix in place?
 
 ## Bugs
 
@@ -1245,3 +1254,115 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink stuck between two migrations](bugs/bug-new-a-sink-stuck-between-two-migrations.md)
 - [A dump showed what the upstream never had](bugs/bug-new-a-dump-showed-what-the-upstream-never-had.md)
 - [A late subscriber was told that its view was dropped](bugs/bug-new-a-late-subscriber-was-told-that-its-view-was-dropped.md)
+
+**Found at 8e0aceb0, and since**
+
+- [A producer's backlog is bounded in bytes, and not in time](bugs/bug-new-a-backlog-is-bounded-in-bytes-and-not-in-time.md)
+- [A backup without some views passed for whole](bugs/bug-new-a-backup-without-some-views-passed-for-whole.md)
+- [A column whose collation ignores case was taken for plain text](bugs/bug-new-a-collation-that-ignores-case-was-taken-for-text.md)
+- [A commit tells of a hidden row](bugs/bug-new-a-commit-tells-of-a-hidden-row.md)
+- [A compacted topic kept a sink's retraction](bugs/bug-new-a-compacted-topic-kept-a-sinks-retraction.md)
+- [A copy doubled the rows whose commits were not yet flushed](bugs/bug-new-a-copy-doubled-rows-that-were-not-flushed.md)
+- [A crowd of subscribers takes their node past its memory](bugs/bug-new-a-crowd-of-subscribers-passes-the-memory-limit.md)
+- [A Delta table's partition was loaded](bugs/bug-new-a-delta-tables-partition-was-loaded.md)
+- [A dump's sequence was behind its rows](bugs/bug-new-a-dumps-sequence-was-behind-its-rows.md)
+- [A failure sets back a view that has caught up](bugs/bug-new-a-failure-sets-back-a-view-that-has-caught-up.md)
+- [A file was doubled under a new name](bugs/bug-new-a-file-was-doubled-under-a-new-name.md)
+- [A file was rewritten with its old time](bugs/bug-new-a-file-was-rewritten-with-its-old-time.md)
+- [A worker that was kept from running silenced its node](bugs/bug-new-a-held-worker-silenced-its-node.md)
+- [A host with a leading dot matched any certificate beneath it](bugs/bug-new-a-host-with-a-leading-dot-matched-any-certificate.md)
+- [A join was set aside for good between the new types of its two sides](bugs/bug-new-a-join-was-set-aside-between-two-new-types.md)
+- [A Kafka sink could not go on after an upgrade](bugs/bug-new-a-kafka-sink-could-not-go-on-after-an-upgrade.md)
+- [A key that was declared as something else named a row](bugs/bug-new-a-key-declared-as-something-else-named-a-row.md)
+- [A key that gets hot while its view lags is not spread](bugs/bug-new-a-key-that-gets-hot-while-its-view-lags-is-not-spread.md)
+- [A label of an earlier release was taken for new](bugs/bug-new-a-label-of-an-earlier-release-was-taken-for-new.md)
+- [A list of texts had another type than in PostgreSQL](bugs/bug-new-a-list-of-texts-had-another-type-than-in-postgresql.md)
+- [A load went on after its rows were deleted](bugs/bug-new-a-load-went-on-after-its-rows-were-deleted.md)
+- [A mended view changed the meaning of those above it](bugs/bug-new-a-mended-view-changed-the-meaning-of-those-above.md)
+- [A migration that a restore had undone stayed here](bugs/bug-new-a-migration-that-a-restore-undid-stayed.md)
+- [A migration under 700 views can't commit](bugs/bug-new-a-migration-under-700-views-cannot-commit.md)
+- [A nested `JSONB` took a node past its memory](bugs/bug-new-a-nested-jsonb-passed-the-memory-limit.md)
+- [A new column's value passed for a duplicate](bugs/bug-new-a-new-columns-value-passed-for-a-duplicate.md)
+- [A new grant opened the versions of a view that had been replaced](bugs/bug-new-a-new-grant-opened-a-replaced-view.md)
+- [A node that failed during a checkpoint gets its shards back without their views](bugs/bug-new-a-node-that-failed-in-a-checkpoint-returns-without-views.md)
+- [A node whose link keeps falling silent stays out for over 16 s](bugs/bug-new-a-node-whose-link-falls-silent-stays-out-too-long.md)
+- [A node that was shed for its narrow link sets the pace when it returns](bugs/bug-new-a-node-with-a-narrow-link-sets-the-pace-when-it-returns.md)
+- [A NULL condition, or a `LIKE`, saw past a granted view](bugs/bug-new-a-null-condition-or-a-like-saw-past-a-view.md)
+- [A page of a table with long keys takes a node past its memory](bugs/bug-new-a-page-of-long-keys-passes-the-memory-limit.md)
+- [A page of a table with very long keys leaves a node refusing writes](bugs/bug-new-a-page-of-very-long-keys-stops-writes.md)
+- [A paused view with `retain` pinned its tables' history](bugs/bug-new-a-paused-view-pinned-history.md)
+- [A planned move throws away views that no checkpoint has](bugs/bug-new-a-planned-move-throws-views-away.md)
+- [A push had a key's rows twice, or never](bugs/bug-new-a-push-had-a-keys-rows-twice-or-never.md)
+- [A Python program lost its last batches with success](bugs/bug-new-a-python-program-lost-its-last-batches-with-success.md)
+- [A recursion's levels chose other rows, and repeated their draws](bugs/bug-new-a-recursions-levels-chose-and-drew-wrongly.md)
+- [A recursive view's subquery could not compute](bugs/bug-new-a-recursive-views-subquery-could-not-compute.md)
+- [A refused sink's lag began again at each retry](bugs/bug-new-a-refused-sinks-lag-began-again-at-each-retry.md)
+- [A reload trusted ids that a restore had given out again](bugs/bug-new-a-reload-trusted-ids-that-a-restore-gave-out-again.md)
+- [A renamed label emptied a view in silence](bugs/bug-new-a-renamed-label-emptied-a-view.md)
+- [A repair harmed a Kafka source's rows, in three more ways](bugs/bug-new-a-repair-harmed-a-kafka-sources-rows.md)
+- [A subscriber was told that a running view was paused](bugs/bug-new-a-replaced-view-was-said-to-be-paused.md)
+- [A restore could not fill closed windows](bugs/bug-new-a-restore-could-not-fill-closed-windows.md)
+- [A restore in place granted what was revoked](bugs/bug-new-a-restore-in-place-granted-what-was-revoked.md)
+- [A restore let a new producer skip its batches](bugs/bug-new-a-restore-let-a-new-producer-skip-its-batches.md)
+- [A restore was refused in silence](bugs/bug-new-a-restore-was-refused-in-silence.md)
+- [A retraction missed its row after a change of units](bugs/bug-new-a-retraction-missed-its-row-after-a-change-of-units.md)
+- [A scan over a narrow link holds up other nodes' subscribers](bugs/bug-new-a-scan-holds-up-other-nodes-subscribers.md)
+- [A sink missed a column that was added again](bugs/bug-new-a-sink-missed-a-column-that-was-added-again.md)
+- [A sink missed rows that another deleted](bugs/bug-new-a-sink-missed-rows-that-another-deleted.md)
+- [A sink stuck at a version that began in a standstill](bugs/bug-new-a-sink-stuck-at-a-version-that-began-in-a-standstill.md)
+- [A snapshot mixed two tables whose schemas swapped their names](bugs/bug-new-a-snapshot-mixed-two-tables.md)
+- [A source that could not connect raised false alerts](bugs/bug-new-a-source-that-could-not-connect-raised-false-alerts.md)
+- [A source trusted keys that had moved](bugs/bug-new-a-source-trusted-keys-that-had-moved.md)
+- [A stopped table quoted a value to a user who could not read it](bugs/bug-new-a-stopped-table-quoted-a-value.md)
+- [A subscriber of a view of the clock got rows twice](bugs/bug-new-a-subscriber-of-the-clock-got-rows-twice.md)
+- [A subscriber resumed in other types](bugs/bug-new-a-subscriber-resumed-in-other-types.md)
+- [A subscriber that resumes waits for all of its view's lag, and can lose its place](bugs/bug-new-a-subscriber-that-resumes-waits-for-all-of-the-lag.md)
+- [A table that was created with no column never arrived](bugs/bug-new-a-table-without-columns-never-arrived.md)
+- [A time at which a view had failed gave a total](bugs/bug-new-a-time-at-which-a-view-failed-gave-a-total.md)
+- [A token was believed too readily](bugs/bug-new-a-token-was-believed-too-readily.md)
+- [A trial restore's sink rewound the original's table](bugs/bug-new-a-trial-restores-sink-rewound-the-originals-table.md)
+- [A materialized view could be read before it had its barrier](bugs/bug-new-a-view-could-be-read-before-it-had-its-barrier.md)
+- [A view did not follow a table that was renamed into a dropped one's place](bugs/bug-new-a-view-did-not-follow-a-shadow-table.md)
+- [A view that was set aside lost the guards of its windows](bugs/bug-new-a-view-that-was-set-aside-lost-its-windows-guards.md)
+- [A volatile function missed its own statement's rows](bugs/bug-new-a-volatile-function-missed-its-statements-rows.md)
+- [A watermark passed a partition whose task was held up](bugs/bug-new-a-watermark-passed-a-partition-whose-task-was-held-up.md)
+- [A row is acknowledged that is too large to dump](bugs/bug-new-an-acknowledged-row-is-too-large-to-dump.md)
+- [An as-of join broke ties by text](bugs/bug-new-an-as-of-join-broke-ties-by-text.md)
+- [An endless recursion outlived its time limit and its client](bugs/bug-new-an-endless-recursion-outlived-its-limits.md)
+- [An event without a schema hid its defaults](bugs/bug-new-an-event-without-a-schema-hid-its-defaults.md)
+- [An idle upstream left its source behind for 15 s](bugs/bug-new-an-idle-upstream-left-its-source-behind.md)
+- [An index that fell behind failed the reads of its table](bugs/bug-new-an-index-that-fell-behind-failed-reads-of-its-table.md)
+- [An older command restored half of a newer backup](bugs/bug-new-an-older-command-restored-half-of-a-newer-backup.md)
+- [An open stream replaced rows without the right to update](bugs/bug-new-an-open-stream-replaced-rows-without-update.md)
+- [An overload kept a view out of backups](bugs/bug-new-an-overload-kept-a-view-out-of-backups.md)
+- [A server that could not be reached ended the creator's session](bugs/bug-new-an-unreachable-server-ended-the-session.md)
+- [An upsert had two rules for a repeated key](bugs/bug-new-an-upsert-had-two-rules-for-a-repeated-key.md)
+- [An upsert that changed nothing allowed write skew](bugs/bug-new-an-upsert-that-changed-nothing-allowed-write-skew.md)
+- [`BETWEEN SYMMETRIC -1` changed its meaning at the upgrade](bugs/bug-new-between-symmetric-changed-its-meaning.md)
+- [Compaction by other keys hid a deletion](bugs/bug-new-compaction-by-other-keys-hid-a-deletion.md)
+- [`CREATE TABLE AS` had no time limit](bugs/bug-new-create-table-as-had-no-time-limit.md)
+- [dbt dropped a sink unseen](bugs/bug-new-dbt-dropped-a-sink-unseen.md)
+- [`DEALLOCATE ALL` had the wrong tag](bugs/bug-new-deallocate-all-had-the-wrong-tag.md)
+- [Deletes stuck between the mark that stops them and the one that lets them go on](bugs/bug-new-deletes-stuck-between-two-marks.md)
+- [Disks of 0.7 s a sync stop writes for longer than slower ones](bugs/bug-new-disks-of-700-ms-stop-writes-for-longer-than-slower-ones.md)
+- [Rows that had expired came back with a copy](bugs/bug-new-expired-rows-came-back-with-a-copy.md)
+- [Kafka trusted none of the system's authorities](bugs/bug-new-kafka-trusted-none-of-the-systems-authorities.md)
+- [Late rows ignored a default](bugs/bug-new-late-rows-ignored-a-default.md)
+- [Many senders of one key take its owner past its memory](bugs/bug-new-many-senders-of-one-key-pass-the-memory-limit.md)
+- [Monitoring was green beside views that could not be read](bugs/bug-new-monitoring-was-green-beside-views-that-could-not-be-read.md)
+- [Names changed before their rows, or went to the wrong table](bugs/bug-new-names-changed-before-their-rows.md)
+- [New tables took all of the upstream's senders](bugs/bug-new-new-tables-took-all-of-the-upstreams-senders.md)
+- [One crowded disk keeps views out of all checkpoints for five minutes](bugs/bug-new-one-crowded-disk-keeps-views-out-of-all-checkpoints.md)
+- [One restore ended another](bugs/bug-new-one-restore-ended-another.md)
+- [Two restarts on full disks stop all deletes](bugs/bug-new-restarts-on-full-disks-stop-all-deletes.md)
+- [Rows expired by a column that had given up the name in `expires_at`](bugs/bug-new-rows-expired-by-a-column-that-had-lost-its-name.md)
+- [Sinks broke on a new type](bugs/bug-new-sinks-broke-on-a-new-type.md)
+- [The benchmark does not count subscribers that are refused after a phase's planned end](bugs/bug-new-the-benchmark-leaves-out-late-refusals.md)
+- [The end of a password was quoted as a host](bugs/bug-new-the-end-of-a-password-was-quoted-as-a-host.md)
+- [Ticks outgrow what the disks can write](bugs/bug-new-ticks-outgrow-what-the-disks-can-write.md)
+- [Two first sinks raced for their table](bugs/bug-new-two-first-sinks-raced-for-their-table.md)
+- [Two spellings of a key were in two partitions](bugs/bug-new-two-spellings-of-a-key-were-in-two-partitions.md)
+- [Views on an emptied view kept rows twice](bugs/bug-new-views-on-an-emptied-view-kept-rows-twice.md)
+- [Views that are behind lose ground under a load that they had kept up with](bugs/bug-new-views-that-are-behind-lose-ground.md)
+- [Windows closed on a restored source's old rows](bugs/bug-new-windows-closed-on-a-restored-sources-old-rows.md)
+- [Windows stopped closing in silence](bugs/bug-new-windows-stopped-closing-in-silence.md)
