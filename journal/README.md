@@ -1366,3 +1366,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Views that are behind lose ground under a load that they had kept up with](bugs/bug-new-views-that-are-behind-lose-ground.md)
 - [Windows closed on a restored source's old rows](bugs/bug-new-windows-closed-on-a-restored-sources-old-rows.md)
 - [Windows stopped closing in silence](bugs/bug-new-windows-stopped-closing-in-silence.md)
+- [A subscriber kept the overload of a narrower type](bugs/bug-new-a-subscriber-kept-the-overload-of-a-narrower-type.md)
+- [An alert blamed memory for a bad row](bugs/bug-new-an-alert-blamed-memory-for-a-bad-row.md)
+- [dbt can't replace a view that is set aside](bugs/bug-new-dbt-cannot-replace-a-view-that-is-set-aside.md)
+- [The console offers a query that does not run](bugs/bug-new-the-console-offers-a-query-that-does-not-run.md)
+- [The findings call all shards whole while two nodes of three are down](bugs/bug-new-the-findings-call-shards-whole-without-a-quorum.md)

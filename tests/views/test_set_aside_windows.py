@@ -36,6 +36,9 @@ def test_nothing_can_change_its_windows_and_it_goes_on_from_them(node):
     for write in ("DELETE FROM v_closed", "UPDATE v_closed SET n = 99"):
         with pytest.raises(errors.WrongObjectType):
             node.sql(write)
+    for action in ("ALTER n TYPE bigint USING 99", "DROP n", "RENAME TO x", "RENAME n TO m"):
+        with pytest.raises(errors.FeatureNotSupported, match="while its view is set aside"):
+            node.sql(f"ALTER TABLE v_closed {action}")
     node.sql(f"CREATE OR REPLACE {view(5, 'w::int')}")
     insert(node, 12, 40)
     eventually(lambda: node.sql("SELECT count(*) FROM scans") == [(1,)])

@@ -315,6 +315,13 @@ impl Following {
             let own_naming = Naming::at(self.names_at);
             frontend.spawn_sql(async move {
                 match request.bind(&catalog.named_as(naming)) {
+                    // The wider type may choose another overload.
+                    Ok(other)
+                        if own.is_widened_in(&catalog, &other.scan)
+                            && other.named.iter().any(|it| catalog.is_overloaded(it.id)) =>
+                    {
+                        Ok(Some(false))
+                    }
                     // A new label or a wider type changes a query's expressions, and not its meaning.
                     Ok(other) if own.has_other_labels(&other.scan) || own.is_widened_in(&catalog, &other.scan) => {
                         let own_naming = match own.is_widened_in(&catalog, &other.scan) {

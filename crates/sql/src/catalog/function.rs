@@ -118,7 +118,7 @@ impl Catalog {
     }
 
     /// Whether `id` is a function, and another in its schema is called the same.
-    pub(super) fn is_overloaded(&self, id: RelationId) -> bool {
+    pub fn is_overloaded(&self, id: RelationId) -> bool {
         let function = self.definitions.get(&id).filter(|it| it.kind == Kind::Function);
         function.is_some_and(|it| self.overloads(&(&it.name.without_types()).into(), &SearchPath::DEFAULT).len() > 1)
     }

@@ -234,6 +234,7 @@ impl Catalog {
                 _ => {}
             }
         }
+        self.check_keeps_windows_of_set_aside(before)?;
         let time_of = |table: &Relation| {
             let column = table.watermark.as_ref()?.column;
             Some((table.column_ids[column], SqlType::of_field(table.schema.field(column))))
@@ -264,6 +265,21 @@ impl Catalog {
         };
         let what = format!("changing the values of the windows that \"{}\" has closed", view.name);
         refuse(&[(view.schema.fields().iter().any(is_changed), &what)])
+    }
+
+    /// Nothing says which columns such a view has, so its table keeps them all, and its name.
+    fn check_keeps_windows_of_set_aside(&self, before: &Self) -> Result<()> {
+        let views = before.set_aside.keys().filter_map(|id| before.definitions.get(id));
+        for view in views.filter(|view| view.is_visible() && view.emits_on_close()) {
+            let Ok(old) = before.required_companion(&view.name, CLOSED) else { continue };
+            let Some(new) = self.current(old.lineage) else { continue };
+            let is_converted = new.id != old.id && (0..new.schema.fields().len()).any(|at| new.has_converted(at));
+            let is_changed = new.qualified != old.qualified || new.columns() != old.columns() || is_converted;
+            refuse(&[(is_changed, &format!("changing \"{}\" while its view is set aside", old.name))]).map_err(
+                |error| error.with_hint("Mend the view with CREATE OR REPLACE, and cast its columns there."),
+            )?;
+        }
+        Ok(())
     }
 
     /// Fails if `view`, which may take the place of one that was set aside or left out, would pass over some events.
