@@ -435,6 +435,7 @@ These thirty explain the present design, in an order in which to read them.
 - [1240](1240-when-does-a-followed-table-get-its-new-name.md) When does a followed table get its new name?
 - [1250](1250-how-does-the-suite-stop-failing-by-chance.md) How does the suite stop failing by chance?
 - [1251](1251-what-did-the-release-of-8e0aceb0-fix-in-place.md) What did the release of 8e0aceb0 fix in place?
+- [1252](1252-what-did-the-fixes-cost-the-main-job.md) What did the fixes cost the main job?
 
 ## Bugs
 
@@ -1371,3 +1372,5 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [dbt can't replace a view that is set aside](bugs/bug-new-dbt-cannot-replace-a-view-that-is-set-aside.md)
 - [The console offers a query that does not run](bugs/bug-new-the-console-offers-a-query-that-does-not-run.md)
 - [The findings call all shards whole while two nodes of three are down](bugs/bug-new-the-findings-call-shards-whole-without-a-quorum.md)
+- [A view that was set aside comes back unmended](bugs/bug-new-a-view-that-was-set-aside-came-back-unmended.md)
+- [Two casts still lose a retraction](bugs/bug-new-two-casts-still-lose-a-retraction.md)

@@ -1,9 +1,11 @@
 """What a granted view still tells, and a retraction that still misses its row."""
 
 import contextlib
+import datetime
 
 import psycopg
 import pyarrow as pa
+import pytest
 from harness import Producer
 from harness.known import KnownIssue, certain_known_issue
 
@@ -37,3 +39,20 @@ def test_a_retraction_cancels_its_row_or_is_refused_after_its_column_is_replaced
         producer.write(2, {"id": [1], "weight": [5], "_diff": [-1]})
         if db.execute("TABLE t").fetchall():
             raise KnownIssue("the retraction was taken, and missed its row")
+
+
+@pytest.mark.parametrize(
+    ("old", "value", "new"), [("date", datetime.date(2020, 1, 1), "timestamptz"), ("uuid", "A0EEBC99" + "0" * 24, "text")]
+)
+def test_a_retraction_cancels_its_row_or_is_refused_after_a_cast_that_changes_its_meaning(start_cluster, old, value, new):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql(f"CREATE TABLE t (id INT, w {old})")
+    with Producer(node, "t") as producer:
+        producer.write(1, {"id": [1], "w": [value], "_diff": [1]})
+        node.sql(f"SET LOCAL TIME ZONE 'Asia/Tokyo'; ALTER TABLE t ALTER w TYPE {new}")
+        try:
+            producer.write(2, {"id": [1], "w": [value], "_diff": [-1]})
+        except pa.ArrowException:
+            return
+    if [id for id, _ in node.sql("TABLE t")] == [1]:
+        raise KnownIssue("the retraction was acknowledged, and its row is still there")
