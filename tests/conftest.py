@@ -98,6 +98,8 @@ def cluster(shared_clusters, tmp_path_factory):
         on_failure.callback(lambda: print(cluster.logs()))
         yield cluster.wait_ready()
         cluster.check_alive()
+        for (sink,) in cluster[0].sql("SELECT name FROM system.sinks"):
+            cluster[0].sql(f'DROP SINK IF EXISTS "{sink}"')
         for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"):
             cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         for (schema,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'schema'"):
