@@ -24,6 +24,8 @@ Five of six were real bugs, so a quieter machine would only have hidden them.
 
 No limit was widened, and nothing is retried or skipped. A model that had not written these changes read them for that.
 
+A full run in a fresh clone then took 28 minutes, and met two more races. One test read `system.views` before its view had a row there. The other [raced a rebuild](bugs/bug-new-a-rebuild-goes-on-through-deleted-rows.md).
+
 ## What is not explained
 
 In one run at a load of 130 to 160, two tests of random queries were refused in one process, one after the other, since three nodes had not finished a tick. Their neighbours took nine times as long as they do alone.

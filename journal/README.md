@@ -1374,3 +1374,4 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The findings call all shards whole while two nodes of three are down](bugs/bug-new-the-findings-call-shards-whole-without-a-quorum.md)
 - [A view that was set aside comes back unmended](bugs/bug-new-a-view-that-was-set-aside-came-back-unmended.md)
 - [Two casts still lose a retraction](bugs/bug-new-two-casts-still-lose-a-retraction.md)
+- [A rebuild goes on through rows that have been deleted](bugs/bug-new-a-rebuild-goes-on-through-deleted-rows.md)

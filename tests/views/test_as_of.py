@@ -78,7 +78,8 @@ def test_no_spelling_stores_the_pairs(db, query):
     db.execute("INSERT INTO prices SELECT i % 2, 2 * i, i % 97 FROM generate_series(1, 4000) i")
     db.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
     assert db.execute("SELECT count(*) FROM v WHERE minute = 2 * id").fetchall() == [(4000,)]
-    stored = eventually(lambda: db.execute("SELECT stored_bytes FROM system.views WHERE name = 'v'").fetchone()[0])
+    measured = "SELECT stored_bytes FROM system.views WHERE name = 'v' AND stored_bytes > 0"
+    [(stored,)] = eventually(lambda: db.execute(measured).fetchall())
     assert stored < 2_000_000
 
 

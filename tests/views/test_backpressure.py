@@ -125,11 +125,12 @@ def test_a_view_that_pins_too_much_history_is_emptied_alone_and_returns_once_it_
     node.sql(f"""CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT);
         CREATE MATERIALIZED VIEW slow AS SELECT note, {SLOW} FROM t;
         CREATE MATERIALIZED VIEW quick AS SELECT max(left(note, 6)) FROM t""")
-    rows, seqs = 20_000, itertools.count(1)
+    # Its rebuild may begin before the DELETE, and must then get through all these rows. So they are few and wide.
+    rows, seqs = 1_000, itertools.count(1)
 
     def rewrite():
         seq = next(seqs)
-        producer.write(seq, {"id": range(rows), "note": [f"{seq:06}{random.randbytes(20).hex()}" for _ in range(rows)]})
+        producer.write(seq, {"id": range(rows), "note": [f"{seq:06}{random.randbytes(460).hex()}" for _ in range(rows)]})
         assert node.sql("TABLE quick") == [(f"{seq:06}",)]
         return view_row(node, "state") == ("failed",)
 
